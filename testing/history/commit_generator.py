@@ -99,9 +99,14 @@ class CommitGenerator:
         write = self.create_write(table, self._choose_row_count() // 4 + 1, age_hours=20)
         delete = Operation("delete", table, where)
         tenant_condition = f"tenant_id = {choose_tenant(choices)}"
+        recent_time = format_timestamp(self._recording.get_event_time_us() - 3 * HOUR_US)
         update = (
             f"UPDATE {{{name}}} SET gear = 9, status = 'fixed', speed = speed + 1"
             f" WHERE {tenant_condition} AND distance_m % 5 = 0"
+        )
+        move = (
+            f"UPDATE {{{name}}} SET tenant_id = 7, extra = NULL"
+            f" WHERE {tenant_condition} AND speed < 30 AND event_time > '{recent_time}'"
         )
         return choices.choice(
             [
@@ -111,7 +116,9 @@ class CommitGenerator:
                 [write, delete],
                 [Operation("overwrite", table, where, write.rows, write.input_format)],
                 [Operation("delete", table, f"{tenant_condition} AND vehicle_id % 7 = 3")],
+                [Operation("delete", table, f"vehicle_id % 997 = {choices.randrange(997)}")],
                 [Operation("sql", table, sql=update)],
+                [Operation("sql", table, sql=move)],
             ]
         )
 

@@ -68,11 +68,26 @@ class Query:
     parameters: list[int | str]
 
 
-def create_query(choices: random.Random, now_us: int, tenant_id: int | None) -> Query:
+@dataclass(frozen=True)
+class Panel:
+    template: str
+    duration_us: int
+    is_live: bool
+
+
+def choose_panel(choices: random.Random, *, is_live: bool = False) -> Panel:
+    """A live panel reads at most the last hour, mostly of one tenant."""
+    templates = [sql for sql in _TEMPLATES if ":start" in sql] if is_live else _TEMPLATES
     table = choices.choice(choices.choice([["events"], CLONED_TABLES, TABLES]))
-    template = choices.choice(_TEMPLATES).replace("TABLE", f"{{{table}}}")
-    duration_us = choices.choice([HOUR_US // 4, HOUR_US, 6 * HOUR_US, HISTORY_HOURS * HOUR_US])
-    start_us = now_us - duration_us - choices.choice([0, 0, choices.randrange(24 * HOUR_US)])
+    hours = choices.choice([0.25, 1] if is_live else [0.25, 1, 6, HISTORY_HOURS])
+    template = choices.choice(templates).replace("TABLE", f"{{{table}}}")
+    return Panel(template, int(hours * HOUR_US), is_live)
+
+
+def create_query(panel: Panel, choices: random.Random, now_us: int, tenant_id: int | None) -> Query:
+    template, duration_us = panel.template, panel.duration_us
+    age_us = 0 if panel.is_live else choices.choice([0, 0, choices.randrange(24 * HOUR_US)])
+    start_us = now_us - duration_us - age_us
     is_own_tenant = tenant_id is not None and choices.random() < 0.8
     values: dict[str, int | str] = {
         "tenant": tenant_id or 0 if is_own_tenant else choose_tenant(choices),

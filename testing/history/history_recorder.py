@@ -20,7 +20,7 @@ from recording import Recording
 from workload_schema import DATASETS, TENANT_IDS, list_definitions
 
 INITIAL_COMMIT_COUNT = 6
-INGEST_WRITER_COUNT = 3
+WRITER_COUNT = 3
 READER_COUNT = 4
 AUDIT_TIMEOUT_S = 180
 
@@ -33,18 +33,19 @@ class HistoryRecorder:
         self._injector = FaultInjector(cluster, recording, self._create_choices("faults"))
         self._logged_version = 0
 
-    def record_history(self, duration_s: float, fault_kinds: list[str]) -> None:
+    def record_history(self, duration_s: float, rate_factor: float, fault_kinds: list[str]) -> None:
         self._load_tables()
         steps = self._create_steps()
         with ThreadPoolExecutor(len(steps)) as executor:
             for step, interval_s in steps:
-                executor.submit(self._repeat_step, step, interval_s)
+                executor.submit(self._repeat_step, step, interval_s / rate_factor)
             try:
                 self._inject_faults(time.monotonic() + duration_s, fault_kinds)
             finally:
                 self._recording.stop_event.set()
         self._audit_tables()
         self._read_log()
+        self._save_metrics()
         self._injector.restart_with_empty_nodes()
         self._look_up_keys()
         self._audit_tables()
@@ -84,13 +85,13 @@ class HistoryRecorder:
             return lambda: sender.send_commit(getattr(generator, method_name)())
 
         steps: list[tuple[Callable[[], object], float]] = [
-            (create_writer_step("corrections", "create_correction"), 1),
             (create_writer_step("definitions", "create_definition_change"), 6),
             (self._read_log, 2),
             (self._create_hold_step("tag"), 1),
             (self._create_hold_step("pin"), 1),
         ]
-        for index in range(INGEST_WRITER_COUNT):
+        for index in range(WRITER_COUNT):
+            steps.append((create_writer_step(f"corrections{index}", "create_correction"), 2))
             steps.append((create_writer_step(f"ingest{index}", "create_ingest"), 1))
         steps += [(self._create_account_step(f"accounts{index}"), 3) for index in range(2)]
         for index in range(READER_COUNT):
@@ -156,6 +157,12 @@ class HistoryRecorder:
             self._logged_version = max(self._logged_version, commit["version"])
             if commit.get("message") == "expire rows":
                 self._recording.history.write_event(Expiry(commit["version"], commit["tables"]))
+
+    def _save_metrics(self) -> None:
+        """They show which mechanisms have run since each node's last start."""
+        for node in self._cluster.list_processes("node"):
+            path = self._cluster.directory.parent / f"{node['name']}.metrics"
+            path.write_text(self._cluster.fetch_text(node, "/metrics"))
 
     def _look_up_keys(self) -> None:
         deadline = time.monotonic() + AUDIT_TIMEOUT_S

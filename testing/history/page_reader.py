@@ -7,7 +7,7 @@ from typing import Any
 
 import psycopg
 import pyarrow as pa
-from dashboard_queries import Query, create_query
+from dashboard_queries import Panel, Query, choose_panel, create_query
 from history_events import Page, Result
 from http_api import RETRYABLE_STATUSES, create_request
 from input_formats import ARROW_STREAM
@@ -16,6 +16,8 @@ from result_digest import summarize_arrow, summarize_json, summarize_rows
 from workload_schema import DATASETS, TENANT_IDS, format_statement
 
 TIME_ZONES = ["UTC", "Asia/Tokyo", "Asia/Kolkata"]
+DASHBOARD_DURATION_S = 30
+PANELS_PER_DASHBOARD = 12
 
 
 @dataclass(frozen=True)
@@ -47,8 +49,19 @@ class PageReader:
             selection = self._choose_selection()
         now_us = self._recording.get_event_time_us()
         query_count = 1 if interface == "arrow" else choices.choice([1, 4])
-        queries = [create_query(choices, now_us, tenant_id) for _ in range(query_count)]
+        queries = [
+            create_query(self._choose_panel(), choices, now_us, tenant_id)
+            for _ in range(query_count)
+        ]
         self.read_page(interface, choices.choice(DATASETS), queries, selection, tenant_id)
+
+    def _choose_panel(self) -> Panel:
+        """All readers mostly repeat one dashboard, so that nodes adapt their caches to it."""
+        if self._choices.random() < 0.25:
+            return choose_panel(self._choices)
+        dashboard_index = int(time.monotonic() / DASHBOARD_DURATION_S)
+        seed = f"{dashboard_index}-{self._choices.randrange(PANELS_PER_DASHBOARD)}"
+        return choose_panel(random.Random(seed), is_live=dashboard_index % 3 > 0)
 
     def _choose_selection(self) -> Selection:
         max_age_s = self._choices.choice([3, self._recording.retention_s * 0.9])

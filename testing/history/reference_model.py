@@ -6,7 +6,14 @@ import pyarrow as pa
 from history_events import Operation, Page, Result
 from result_digest import summarize_arrow
 from telemetry_rows import COLUMN_TYPES, KEY_COLUMNS, generate_rows, get_table_kind
-from workload_schema import DATASETS, HOUR_EXPRESSION, TABLES, format_statement
+from workload_schema import (
+    DATASETS,
+    FUTURE_CONDITION,
+    HOUR_EXPRESSION,
+    MAX_FUTURE_TABLES,
+    TABLES,
+    format_statement,
+)
 
 # A view that was created over HTTP computes in UTC, whatever the zone of its reader.
 _UTC_HOUR = "make_timestamptz(epoch_us(event_time) - (epoch_us(event_time) % H + H) % H)".replace(
@@ -62,6 +69,8 @@ class ReferenceModel:
             "CREATE OR REPLACE TABLE new_rows AS"
             " SELECT * REPLACE (trip_id::UUID AS trip_id) FROM batch"
         )
+        if table in MAX_FUTURE_TABLES:
+            execute(f"DELETE FROM new_rows WHERE {FUTURE_CONDITION}")
         if keys := KEY_COLUMNS[kind]:
             same_key = " AND ".join(f"old.{key} = new.{key}" for key in keys)
             order = "event_time DESC, row_index DESC" if kind == "positions" else "row_index DESC"

@@ -26,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=300)
     parser.add_argument("--retention-s", type=int, default=60)
     parser.add_argument("--max-row-count", type=int, default=40_000, help="of one operation")
+    parser.add_argument("--rate-factor", type=float, default=1, help="shortens clients' pauses")
     parser.add_argument("--heap-size", default="1g")
     parser.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS)
     arguments, cluster_options = parser.parse_known_args()
@@ -51,7 +52,7 @@ def record_history(arguments: argparse.Namespace, path: Path) -> None:
             HistoryWriter(path), api, ports, arguments.retention_s, arguments.max_row_count
         )
         recorder = HistoryRecorder(cluster, recording, arguments.seed)
-        recorder.record_history(arguments.duration_s, arguments.faults)
+        recorder.record_history(arguments.duration_s, arguments.rate_factor, arguments.faults)
         print("Retryable errors:", dict(recording.retryable_error_counts))
     finally:
         cluster.stop_processes()

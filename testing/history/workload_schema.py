@@ -10,6 +10,8 @@ TABLES = [*KEY_COLUMNS, *(f"{table}_copy" for table in CLONED_TABLES)]
 TENANT_IDS = [0, 7, 123]
 # The TTL of five years expires the wrong clocks before this time, and no other row.
 EXPIRED_CONDITION = "event_time < '2015-01-01'"
+MAX_FUTURE_TABLES = ["north.positions", "north.positions_copy"]
+FUTURE_CONDITION = "event_time > '2090-01-01'"
 
 HOUR_EXPRESSION = "date_trunc('hour', event_time)"
 MATERIALIZED_VIEWS = {
@@ -48,6 +50,7 @@ def list_definitions(dataset: str) -> list[Operation]:
         settings += [
             "ALTER TABLE {events} CLUSTER BY (tenant_id, event_time)",
             "ALTER TABLE {events} SET TTL event_time + INTERVAL 5 YEAR",
+            *(f"ALTER TABLE {name} SET MAX FUTURE INTERVAL 1 DAY" for name in MAX_FUTURE_TABLES),
         ]
     tables = [f"{dataset}.{table}" for table in TABLES]
     return [

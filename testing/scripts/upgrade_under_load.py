@@ -35,7 +35,6 @@ class Release:
     java_retry_outcome: str
     python_retry_outcomes: list[str]
     postgres_retry_state: str | None
-    has_older_format: bool = True
 
 
 # The clients of the first two releases send the same lookups, which a node must refuse.
@@ -44,12 +43,8 @@ RELEASES = {
     "a850cde": Release("python", REFUSAL, [REFUSAL, REFUSAL], "55000"),
     "989b95bc": Release("clients/python", REFUSAL, [REFUSAL, REFUSAL], None),
     "1439f83f": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
-    "c69b73ef": Release(
-        "clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None, has_older_format=False
-    ),
-    "b2c60c28": Release(
-        "clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None, has_older_format=False
-    ),
+    "c69b73ef": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
+    "b2c60c28": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
 }
 RELEASE = RELEASES[sys.argv[1]]
 PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])
@@ -297,8 +292,7 @@ def upgrade_cluster() -> None:
             time.sleep(2 * PHASE_DURATION_S)
         finally:
             load.stop_event.set()
-    if RELEASE.has_older_format:
-        check_previous_node_is_refused()
+    check_previous_node_is_refused()
     restart_cluster()
     load.check_latest_version()
     client = create_client()
