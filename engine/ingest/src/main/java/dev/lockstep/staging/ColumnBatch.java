@@ -9,6 +9,7 @@ import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.parquet.write.ParquetEncoder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,11 +19,12 @@ public final class ColumnBatch {
   /** A larger input is encoded by row groups, on several threads. */
   public static final int MAX_INPUT_BYTES = 8 << 20;
 
+  private static final int TEXT_BLOCK_BYTES = 8 << 10;
   private static final int MAX_VALUE_COUNT = 1 << 20;
 
   private final TableSchema schema;
   private final List<ColumnBuffer> buffers;
-  private final int rowCount;
+  private int rowCount;
 
   private ColumnBatch(TableSchema schema, int rowCount, List<ColumnBuffer> buffers) {
     this.schema = schema;
@@ -57,6 +59,53 @@ public final class ColumnBatch {
             schema.columns().stream()
                 .map(column -> new ColumnBuffer(column, rowCount, maxColumnBytes))
                 .toList()));
+  }
+
+  /** Opens a stream or a reader. */
+  @FunctionalInterface
+  public interface Opener<T> {
+    T open() throws IOException;
+  }
+
+  /**
+   * Returns the rows of a text, or nothing if it is too large or {@code readerOpener} declines it.
+   *
+   * @param marker a character that occurs at least once for each row but the last
+   */
+  public static Optional<ColumnBatch> readText(
+      TableSchema schema,
+      Opener<InputStream> textOpener,
+      char marker,
+      Opener<Optional<ColumnReader>> readerOpener)
+      throws IOException {
+    long byteCount = 0;
+    int markerCount = 0;
+    try (InputStream text = textOpener.open()) {
+      byte[] block = new byte[TEXT_BLOCK_BYTES];
+      for (int length; byteCount <= MAX_INPUT_BYTES && (length = text.read(block)) >= 0; ) {
+        byteCount += length;
+        for (int index = 0; index < length; index++) {
+          markerCount += block[index] == marker ? 1 : 0;
+        }
+      }
+    }
+    // A buffer that stays below its capacity proves that the input has ended.
+    int capacity = markerCount + 2;
+    if (byteCount > MAX_INPUT_BYTES || capacity > getMaxRowCount(schema)) {
+      return Optional.empty();
+    }
+    try (ColumnReader reader = readerOpener.open().orElse(null)) {
+      if (reader == null) {
+        return Optional.empty();
+      }
+      LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, 2 * byteCount);
+      ColumnBatch batch = allocate(schema, capacity).orElseThrow();
+      if (batch.fillBuffers(reader)) {
+        return Optional.empty();
+      }
+      batch.rowCount = batch.buffers.stream().mapToInt(ColumnBuffer::getRowCount).max().orElse(0);
+      return Optional.of(batch);
+    }
   }
 
   public static int getMaxRowCount(TableSchema schema) {

@@ -20,6 +20,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Resolution;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.write.ColumnBuffer;
+import dev.lockstep.parquet.write.ColumnGroups;
 import dev.lockstep.parquet.write.ColumnPipeline;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.parquet.write.EncodingProfile;
@@ -175,11 +176,15 @@ public final class Stager {
     try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
-        return List.of(stageBuffers(schema, batch.get().finishBuffers()));
+        List<ColumnBuffer> buffers = batch.get().finishBuffers();
+        return buffers.getFirst().getRowCount() == 0
+            ? List.of()
+            : List.of(stageBuffers(schema, buffers));
       }
-      // The pipeline does not deduplicate keys.
-      try (ColumnReader reader =
-          schema.hasPrimaryKey() ? null : source.openColumnReader(schema).orElse(null)) {
+      try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
+        if (reader != null && schema.hasPrimaryKey()) {
+          return stageKeyedColumns(schema, new ColumnGroups(schema.columns(), reader));
+        }
         if (reader != null) {
           try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
             return stageColumns(schema, rowGroups);
@@ -201,11 +206,25 @@ public final class Stager {
     return stageRowByRow(schema, source);
   }
 
+  /** Keys are deduplicated per row group, so each file holds only one. */
+  private List<StagedFile> stageKeyedColumns(TableSchema schema, ColumnGroups rowGroups)
+      throws IOException {
+    List<StagedFile> files = new ArrayList<>();
+    while (true) {
+      List<ColumnBuffer> buffers = rowGroups.readRowGroup(/* heldBytes= */ 0);
+      if (buffers.isEmpty()) {
+        return files;
+      }
+      files.add(stageBuffers(schema, buffers));
+    }
+  }
+
   private StagedFile stageBuffers(TableSchema schema, List<ColumnBuffer> buffers) {
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.ROW_GROUPS,
-            buffers.stream().mapToLong(ColumnBuffer::estimateEncodingBytes).sum());
+            ColumnGroups.estimateEncodingBytes(buffers)
+                + (long) RowOrder.BYTES_PER_ROW * buffers.getFirst().getRowCount());
     PrimaryKey primaryKey = new PrimaryKey(schema);
     Optional<KeyHashes> keyHashes = primaryKey.hashColumns(buffers);
     int rowCount = buffers.getFirst().getRowCount();

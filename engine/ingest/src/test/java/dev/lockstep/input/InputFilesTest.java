@@ -154,14 +154,14 @@ class InputFilesTest {
 
   @Test
   void offersBulkPathOnlyForLosslessCasts() throws Exception {
-    Path file = TestInput.writeParquet(directory, "SELECT range::INTEGER AS ID FROM range(40000)");
+    Path file = TestInput.writeParquet(directory, "SELECT range::INTEGER AS ID FROM range(130000)");
     RowSource source = InputFiles.open(file);
     TableSchema narrow = TestInput.createSchema("id SMALLINT");
 
     assertThat(source.findLocalParquet(TestInput.SCHEMA))
         .get()
         .extracting(LocalParquet::path, LocalParquet::rowCount, LocalParquet::columnNames)
-        .containsExactly(file, 40_000L, Map.of(1, "ID"));
+        .containsExactly(file, 130_000L, Map.of(1, "ID"));
     assertThat(source.findLocalParquet(narrow)).isEmpty();
     assertThatThrownBy(() -> TestInput.readRows(source, narrow))
         .hasMessageStartingWith("written.parquet, row 32769: column 'id'");

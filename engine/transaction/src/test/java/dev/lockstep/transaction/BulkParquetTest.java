@@ -99,7 +99,7 @@ class BulkParquetTest extends WarehouseTestBase {
         Statement statement = connection.createStatement()) {
       statement.execute(
           """
-          COPY (SELECT range AS id, unhex('%s') AS point FROM range(20000)) TO '%s'
+          COPY (SELECT range AS id, unhex('%s') AS point FROM range(130000)) TO '%s'
           (KV_METADATA {geo: '{"version": "1.0.0", "primary_column": "point",
             "columns": {"point": {"encoding": "WKB", "geometry_types": []}}}'})
           """
@@ -117,7 +117,7 @@ class BulkParquetTest extends WarehouseTestBase {
 
   @Test
   void namesTheRowOfAMissingKey() throws SQLException {
-    RowInput rows = writeParquet("SELECT nullif(range, 30000) AS id FROM range(40000)");
+    RowInput rows = writeParquet("SELECT nullif(range, 30000) AS id FROM range(130000)");
 
     warehouse
         .assertRefused(

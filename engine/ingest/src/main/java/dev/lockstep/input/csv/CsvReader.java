@@ -250,13 +250,19 @@ final class CsvReader extends ConvertingReader {
     return values;
   }
 
-  /** Writers that quote every field write NULL as "", which only text and bytes can hold. */
   private boolean isNull(@Nullable String field, int fieldIndex, Column column) {
-    TypeKind kind = column.type().kind();
-    boolean holdsText = kind == TypeKind.VARCHAR || kind == TypeKind.BLOB;
     return field == null
-        || (nullValues != null && nullValues.isNull(fieldIndex, holdsText))
-        || (!holdsText && field.isBlank());
+        || (nullValues != null && nullValues.isNull(fieldIndex, holdsText(column)))
+        || isEmptyValue(field, column);
+  }
+
+  /** Writers that quote every field write NULL as "", which only text and bytes can hold. */
+  static boolean isEmptyValue(String field, Column column) {
+    return !holdsText(column) && field.isBlank();
+  }
+
+  private static boolean holdsText(Column column) {
+    return column.type().kind() == TypeKind.VARCHAR || column.type().kind() == TypeKind.BLOB;
   }
 
   @Override

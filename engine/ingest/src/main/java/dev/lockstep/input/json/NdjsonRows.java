@@ -46,20 +46,28 @@ public record NdjsonRows(InputFile file, InputOptions options) implements RowSou
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
     return file.content().size() >= MIN_BULK_BYTES && canReadByColumn()
-        ? Optional.of(new JsonColumnReader(schema, new NdjsonParser(file), options))
+        ? Optional.of(createColumnReader(schema))
         : Optional.empty();
   }
 
   @Override
   public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
     long size = file.content().size();
-    if (size >= MIN_BULK_BYTES || !canReadByColumn() || file.isCompressed()) {
+    if (size > ColumnBatch.MAX_INPUT_BYTES || !canReadByColumn()) {
       return Optional.empty();
+    }
+    if (size >= MIN_BULK_BYTES || file.isCompressed()) {
+      return ColumnBatch.readText(
+          schema, file::openStream, '{', () -> Optional.of(createColumnReader(schema)));
     }
     LoadMemory.getCurrent().reserveBytes(LoadMemory.Purpose.INPUT, HEAP_BYTES_PER_BYTE * size);
     try (NdjsonParser parser = new NdjsonParser(file)) {
       return JsonBatch.readPages(parser).withTimes(options.times()).readBatch(schema);
     }
+  }
+
+  private ColumnReader createColumnReader(TableSchema schema) {
+    return new JsonColumnReader(schema, new NdjsonParser(file), options);
   }
 
   private boolean canReadByColumn() {

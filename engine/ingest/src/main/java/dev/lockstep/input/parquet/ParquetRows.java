@@ -104,7 +104,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
   @Override
   public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
     return options.times().equals(TimeOptions.DEFAULT)
-        ? inspectFile(schema, MIN_BULK_ROW_COUNT)
+        ? inspectFile(schema, Math.max(MIN_BULK_ROW_COUNT, ColumnBatch.getMaxRowCount(schema) + 1))
         : Optional.empty();
   }
 

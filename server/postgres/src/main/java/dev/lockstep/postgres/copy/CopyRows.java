@@ -8,8 +8,10 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.csv.DelimitedColumnReader;
 import dev.lockstep.input.value.TextValues;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.postgres.type.BinaryCodec;
 import dev.lockstep.postgres.type.PostgresType;
 import dev.lockstep.postgres.type.ScalarType;
@@ -18,6 +20,7 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.sql.postgres.SqlType;
 import dev.lockstep.sql.postgres.TimeZones;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -29,7 +32,9 @@ import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rows in a file of COPY data. */
@@ -100,6 +105,75 @@ public final class CopyRows implements RowSource {
   }
 
   @Override
+  public Optional<ColumnBatch> readBatch(TableSchema schema) throws IOException {
+    return canReadByColumn()
+        ? ColumnBatch.readText(
+            schema, () -> Files.newInputStream(file), '\n', () -> openColumnReader(schema))
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
+    if (!canReadByColumn()) {
+      return Optional.empty();
+    }
+    List<Column> columns = new ColumnMatcher(schema).getColumns(columnNames).values().asList();
+    if (columns.size() != columnNames.size()) {
+      return Optional.empty();
+    }
+    var dialect =
+        new DelimitedColumnReader.Dialect(
+            options.delimiter(),
+            options.isCsv(),
+            options.nullText(),
+            options.hasHeader(),
+            /* mayHavePadding= */ false,
+            /* hasDefaultOffset= */ false);
+    return Optional.of(
+        new DelimitedColumnReader(
+            Files.newInputStream(file),
+            dialect,
+            columns,
+            new RareValues(),
+            count -> rowCount = count));
+  }
+
+  private boolean canReadByColumn() {
+    return !isBinary
+        && columnNames.size() > 1
+        && (options.delimiter() == '\t' || options.delimiter() >= ' ')
+        && options.quote() == '"'
+        && options.escape() == '"';
+  }
+
+  /** Leaves errors to {@link Reader}, which names the line. */
+  private final class RareValues implements DelimitedColumnReader.FieldParser {
+    private final IdentityHashMap<Column, PostgresType> types = new IdentityHashMap<>();
+
+    @Override
+    public String decodeEscapes(byte[] bytes, int start, int end) {
+      try {
+        return BackslashEscapes.decode(bytes, start, end);
+      } catch (PostgresException e) {
+        throw new InvalidInputException("a field has an invalid escape", e);
+      }
+    }
+
+    @Override
+    public Object parseField(String text, Column column) {
+      try {
+        return parseValue(text, column, types.computeIfAbsent(column, CopyRows::getType));
+      } catch (PostgresException e) {
+        throw new InvalidInputException("a field has an invalid value", e);
+      }
+    }
+  }
+
+  private static PostgresType getType(Column column) {
+    return PostgresType.fromEngineName(column.type().toString());
+  }
+
+  @Override
   public void updateFingerprint(Hasher hasher) {
     try {
       Files.copy(
@@ -107,6 +181,53 @@ public final class CopyRows implements RowSource {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Object parseValue(Object field, Column column, PostgresType type) {
+    if (!needsSessionZone
+        && type.scalar() == ScalarType.TIMESTAMPTZ
+        && field instanceof String text) {
+      needsSessionZone = TimeZones.needsSessionZone(text, SqlType.TIMESTAMPTZ);
+    }
+    try {
+      Object value =
+          field instanceof byte[] bytes
+              ? BinaryCodec.decode(type, bytes)
+              : TextDecoder.decode(type, (String) field, zone);
+      // The decoders leave an infinite date or timestamp as text.
+      if (value instanceof String infinity && type.scalar().getCategory() == 'D') {
+        return TextValues.DEFAULT.parseValue(infinity, column.type());
+      }
+      if (value instanceof String string && column.maxLength() > 0) {
+        return limitLength(string, column.maxLength());
+      }
+      return value instanceof BigDecimal number ? roundDecimal(number, column.type()) : value;
+    } catch (PostgresException e) {
+      throw e.getState().createError("column '%s': %s", column.name(), e.getMessage());
+    }
+  }
+
+  private static String limitLength(String text, int maxLength) {
+    if (text.codePointCount(0, text.length()) <= maxLength) {
+      return text;
+    }
+    int end = text.offsetByCodePoints(0, maxLength);
+    if (!CharMatcher.is(' ').matchesAllOf(text.substring(end))) {
+      throw SqlState.STRING_DATA_RIGHT_TRUNCATION.createError(
+          "value too long for type character varying(%d)", maxLength);
+    }
+    return text.substring(0, end);
+  }
+
+  private static BigDecimal roundDecimal(BigDecimal number, ColumnType type) {
+    BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (rounded.precision() > type.precision()
+        || (rounded.compareTo(number) != 0
+            && SqlType.fromEngineName(type.toString()).decodeStoredType().hasVariableScale())) {
+      throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
+          "value %s is out of range for type %s", number, type);
+    }
+    return rounded;
   }
 
   /** Returns the next record's fields as strings or as bytes, or null at the end. */
@@ -124,10 +245,7 @@ public final class CopyRows implements RowSource {
 
     Reader(TableSchema schema) throws IOException {
       columns = schema.columns();
-      types =
-          columns.stream()
-              .map(column -> PostgresType.fromEngineName(column.type().toString()))
-              .toList();
+      types = columns.stream().map(CopyRows::getType).toList();
       columnIndexes = new ColumnMatcher(schema).matchColumns(columnNames);
       input = Files.newInputStream(file);
       records =
@@ -168,60 +286,12 @@ public final class CopyRows implements RowSource {
       for (int index = 0; index < columnIndexes.length; index++) {
         Object field = fields.get(index);
         if (field != null) {
-          row[columnIndexes[index]] = parseValue(field, columnIndexes[index]);
+          int columnIndex = columnIndexes[index];
+          row[columnIndex] = parseValue(field, columns.get(columnIndex), types.get(columnIndex));
         }
       }
       rowCount++;
       return row;
-    }
-
-    private Object parseValue(Object field, int columnIndex) {
-      Column column = columns.get(columnIndex);
-      PostgresType type = types.get(columnIndex);
-      if (!needsSessionZone
-          && type.scalar() == ScalarType.TIMESTAMPTZ
-          && field instanceof String text) {
-        needsSessionZone = TimeZones.needsSessionZone(text, SqlType.TIMESTAMPTZ);
-      }
-      try {
-        Object value =
-            field instanceof byte[] bytes
-                ? BinaryCodec.decode(type, bytes)
-                : TextDecoder.decode(type, (String) field, zone);
-        // The decoders leave an infinite date or timestamp as text.
-        if (value instanceof String infinity && type.scalar().getCategory() == 'D') {
-          return TextValues.DEFAULT.parseValue(infinity, column.type());
-        }
-        if (value instanceof String string && column.maxLength() > 0) {
-          return limitLength(string, column.maxLength());
-        }
-        return value instanceof BigDecimal number ? roundDecimal(number, column.type()) : value;
-      } catch (PostgresException e) {
-        throw e.getState().createError("column '%s': %s", column.name(), e.getMessage());
-      }
-    }
-
-    private static String limitLength(String text, int maxLength) {
-      if (text.codePointCount(0, text.length()) <= maxLength) {
-        return text;
-      }
-      int end = text.offsetByCodePoints(0, maxLength);
-      if (!CharMatcher.is(' ').matchesAllOf(text.substring(end))) {
-        throw SqlState.STRING_DATA_RIGHT_TRUNCATION.createError(
-            "value too long for type character varying(%d)", maxLength);
-      }
-      return text.substring(0, end);
-    }
-
-    private static BigDecimal roundDecimal(BigDecimal number, ColumnType type) {
-      BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
-      if (rounded.precision() > type.precision()
-          || (rounded.compareTo(number) != 0
-              && SqlType.fromEngineName(type.toString()).decodeStoredType().hasVariableScale())) {
-        throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
-            "value %s is out of range for type %s", number, type);
-      }
-      return rounded;
     }
 
     @Override
