@@ -163,6 +163,9 @@ class Generator:
             ", ".join([str(row_id), *map(self._render_random_literal, types)])
             for row_id in range(self._random.randint(1, 4))
         ]
+        if signature.name == "sum":
+            # PostgreSQL reports an overflow only if it precedes the NaN. A sum has no row order.
+            rows.sort(key=lambda row: "'NaN'" not in row)
         columns = ", ".join(["id", *operands])
         query.relations.append(f"(VALUES ({'), ('.join(rows)})) AS t ({columns})")
         if signature.name.startswith("percentile") or signature.name == "ntile":

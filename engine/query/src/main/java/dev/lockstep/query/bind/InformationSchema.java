@@ -104,16 +104,12 @@ final class InformationSchema {
                       CATALOG,
                       table.dataset(),
                       table.name(),
-                      relation instanceof Relation.View ? "VIEW" : "BASE TABLE"));
+                      RelationResolver.findView(relation).isPresent() ? "VIEW" : "BASE TABLE"));
       case "views" ->
           fill(
               declare("view_definition"),
               restriction,
-              (result, table, relation) -> {
-                if (relation instanceof Relation.View view) {
-                  result.addRow(CATALOG, table.dataset(), table.name(), view.sql());
-                }
-              });
+              (result, table, relation) -> RelationResolver.findView(relation).ifPresent(view -> result.addRow(CATALOG, table.dataset(), table.name(), view.sql())));
       case "materialized_views" ->
           fill(
               declare(
@@ -248,7 +244,8 @@ final class InformationSchema {
   }
 
   private void addMaterializedView(SystemTable result, TableName name, Relation relation) {
-    if (relation instanceof Relation.View view && view.isMaterialized()) {
+    Relation.View view = RelationResolver.findView(relation).orElse(null);
+if (view != null && view.isMaterialized()) {
       RollupProgress progress =
           RollupProgress.countFiles(
               resolver

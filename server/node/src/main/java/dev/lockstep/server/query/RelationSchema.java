@@ -1,5 +1,7 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.query.bind.RelationResolver;
+
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
@@ -19,8 +21,6 @@ public record RelationSchema(List<ResultColumn> columns, String postgresTemplate
 
   /** Returns the {@link #postgresTemplate} of {@code name}, or "". It checks no rights. */
   public static String findTemplate(QueryContext context, TableName name) {
-    return context.snapshot().findRelation(name).orElse(null) instanceof Relation.View view
-        ? view.postgresTemplate()
-        : "";
+    return context.snapshot().findRelation(name).flatMap(RelationResolver::findView).map(Relation.View::postgresTemplate).orElse("");
   }
 }

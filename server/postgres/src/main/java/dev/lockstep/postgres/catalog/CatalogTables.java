@@ -155,8 +155,8 @@ final class CatalogTables {
           .add(assignOid(new TableName(dataset.name(), relation.name()).toSql()))
           .add(assignOid(Identifiers.quote(dataset.name())))
           .add(relation.name())
-          .add(relation instanceof Relation.View view ? view.sql() : null)
-          .add(relation instanceof Relation.View view ? (view.isMaterialized() ? "m" : "v") : "r");
+          .add(RelationResolver.findView(relation).map(Relation.View::sql).orElse(null))
+          .add(RelationResolver.findView(relation).map(view -> view.isMaterialized() ? "m" : "v").orElse("r"));
     }
   }
 
@@ -184,7 +184,8 @@ final class CatalogTables {
       }
     }
     for (Relation relation : listRelations(dataset)) {
-      if (relation instanceof Relation.View definition) {
+      Relation.View definition = RelationResolver.findView(relation).orElse(null);
+if (definition != null) {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;
         for (ResultColumn column : describeView(view)) {

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.session;
 
+import dev.lockstep.query.bind.RelationResolver;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.change.DefinitionRead;
@@ -71,7 +73,7 @@ public final class CatalogCache {
   private static boolean findsView(List<Definition.RelationSearch> searches, Snapshot snapshot) {
     return searches.stream()
         .flatMap(search -> snapshot.searchRelations(search).values().stream())
-        .anyMatch(Relation.View.class::isInstance);
+        .anyMatch(relation -> RelationResolver.findView(relation).isPresent());
   }
 
   public long getHitCount() {

@@ -59,7 +59,7 @@ final class DdlGenerator {
     ExpressionGenerator expressions = new ExpressionGenerator(choices, schema, features);
     Relation select = new QueryGenerator(choices, schema, expressions).generateNestedSelect(0);
     String name = Step.DATASET + ".view" + schema.getViewCount();
-    schema.putView(select.withSql(name));
+    schema.putView(select.withSql(name), select.sql());
     return Step.Write.of(
         expressions.buildStatement("CREATE OR REPLACE VIEW " + name + " AS " + select.sql()));
   }
@@ -125,7 +125,10 @@ final class DdlGenerator {
     Table.Column column = generateColumn(table.columns());
     schema.putTable(
         table.withColumns(Stream.concat(table.columns().stream(), Stream.of(column)).toList()));
-    return List.of(alterTable(table, "ADD COLUMN " + column.toDefinition()));
+    if (schema.hasNaturalView()) {
+schema.clearViews();
+}
+return List.of(alterTable(table, "ADD COLUMN " + column.toDefinition()));
   }
 
   /** Drops the last column: DuckDB cannot drop one that precedes a key column. */

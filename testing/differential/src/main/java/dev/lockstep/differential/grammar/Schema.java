@@ -10,7 +10,9 @@ final class Schema {
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Relation> views = new LinkedHashMap<>();
 
-  void putTable(Table table) {
+  private boolean hasNaturalView;
+
+void putTable(Table table) {
     tables.put(table.name(), table);
   }
 
@@ -18,13 +20,20 @@ final class Schema {
     tables.remove(table.name());
   }
 
-  void putView(Relation view) {
-    views.put(view.sql(), view);
-  }
+  void putView(Relation view, String definition) {
+views.put(view.sql(), view);
+hasNaturalView |= definition.contains(" NATURAL ");
+}
+
+/** Returns whether a new column could become a join key of a view, which is then refused. */
+boolean hasNaturalView() {
+return hasNaturalView;
+}
 
   /** Stops the use of all views, after DDL that may have removed a column that they read. */
   void clearViews() {
     views.clear();
+hasNaturalView = false;
   }
 
   int getViewCount() {
