@@ -10,10 +10,11 @@ public final class TestSettings {
 
   /** Returns two datasets, in which overlaps and deletes are frequent. */
   public static WorkloadSettings createWorkload(Workload workload, boolean isAppendOnly) {
-return createWorkload(workload, "test", isAppendOnly);
-}
+    return createWorkload(workload, "test", isAppendOnly);
+  }
 
-public static WorkloadSettings createWorkload(Workload workload, String name, boolean isAppendOnly) {
+  public static WorkloadSettings createWorkload(
+      Workload workload, String name, boolean isAppendOnly) {
     return new WorkloadSettings(
         workload, 7, name, isAppendOnly, 2, 20, 5, 3, 2, 3, 8, 100, 0.2, 0.3, 0.05, 1, 2_000, 3);
   }

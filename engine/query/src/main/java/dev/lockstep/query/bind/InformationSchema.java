@@ -109,7 +109,11 @@ final class InformationSchema {
           fill(
               declare("view_definition"),
               restriction,
-              (result, table, relation) -> RelationResolver.findView(relation).ifPresent(view -> result.addRow(CATALOG, table.dataset(), table.name(), view.sql())));
+              (result, table, relation) ->
+                  RelationResolver.findView(relation)
+                      .ifPresent(
+                          view ->
+                              result.addRow(CATALOG, table.dataset(), table.name(), view.sql())));
       case "materialized_views" ->
           fill(
               declare(
@@ -245,7 +249,7 @@ final class InformationSchema {
 
   private void addMaterializedView(SystemTable result, TableName name, Relation relation) {
     Relation.View view = RelationResolver.findView(relation).orElse(null);
-if (view != null && view.isMaterialized()) {
+    if (view != null && view.isMaterialized()) {
       RollupProgress progress =
           RollupProgress.countFiles(
               resolver

@@ -56,17 +56,21 @@ public final class RelationResolver {
     if (table != null) {
       return authorizeTable(table).map(AuthorizedRelation.class::cast);
     }
-    return snapshot.findRelation(name).flatMap(RelationResolver::findView).map(view -> new AuthorizedRelation.View(view.sql(), view.signature()));
-}
+    return snapshot
+        .findRelation(name)
+        .flatMap(RelationResolver::findView)
+        .map(view -> new AuthorizedRelation.View(view.sql(), view.signature()));
+  }
 
-/** Returns empty for a table. No name or listing of relations finds the other kinds. */
-public static Optional<Relation.View> findView(Relation relation) {
-return switch (relation) {
-case Relation.View view -> Optional.of(view);
-case Relation.TableLink _ -> Optional.empty();
-case Relation.Policies _, Relation.Position _ -> throw new IllegalArgumentException("not a table or view: relation=" + relation);
-};
-}
+  /** Returns empty for a table. No name or listing of relations finds the other kinds. */
+  public static Optional<Relation.View> findView(Relation relation) {
+    return switch (relation) {
+      case Relation.View view -> Optional.of(view);
+      case Relation.TableLink _ -> Optional.empty();
+      case Relation.Policies _, Relation.Position _ ->
+          throw new IllegalArgumentException("not a table or view: relation=" + relation);
+    };
+  }
 
   AuthorizedRelation getRelation(TableName name) {
     return findRelation(name).orElseThrow(() -> createNotFoundError(name));
@@ -132,7 +136,8 @@ case Relation.Policies _, Relation.Position _ -> throw new IllegalArgumentExcept
                 return true;
               }
               TableName name = new TableName(dataset.name(), relation.name());
-              return findView(relation).isPresent() ? isViewReadable.test(name)
+              return findView(relation).isPresent()
+                  ? isViewReadable.test(name)
                   : findTable(name).isPresent();
             })
         .toList();

@@ -49,21 +49,22 @@ final class MaterializedViewTest extends WarehouseTestBase {
   }
 
   @Test
-void storesTheAggregatesOfAQueryThatNeedsCasts() {
-warehouse.execute("""
+  void storesTheAggregatesOfAQueryThatNeedsCasts() {
+    warehouse.execute(
+        """
     CREATE TABLE fleet.fills AS
     SELECT 1.25::DECIMAL(38,2) AS liters, ('{"grade": ' || (50 + range % 2 * 0.4) || '}')::JSON AS doc FROM range(4000)""",
-    """
+        """
     CREATE MATERIALIZED VIEW fleet.fuel AS
     SELECT sum(CASE WHEN (doc ->> 'grade') = 50 THEN liters ELSE 0.001 END) AS liters FROM fleet.fills""");
-compactTable(TableName.parse("fleet.fills"));
+    compactTable(TableName.parse("fleet.fills"));
 
-assertThat(queryPartials("FROM fleet.fuel")).containsExactly("2502.000");
-assertThat(warehouse.query("SELECT [liters][1] FROM fleet.fuel")).containsExactly("2502.000");
-}
+    assertThat(queryPartials("FROM fleet.fuel")).containsExactly("2502.000");
+    assertThat(warehouse.query("SELECT [liters][1] FROM fleet.fuel")).containsExactly("2502.000");
+  }
 
-@Test
-void isExactBeforeItsFilesAreAggregatedAndShowsItsProgress() {
+  @Test
+  void isExactBeforeItsFilesAreAggregatedAndShowsItsProgress() {
     compactTrips();
     warehouse.execute(CREATE_VIEW);
     String progress =

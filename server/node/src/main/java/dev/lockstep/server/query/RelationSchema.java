@@ -1,11 +1,10 @@
 package dev.lockstep.server.query;
 
-import dev.lockstep.query.bind.RelationResolver;
-
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.sql.ResultColumn;
 import java.util.List;
 
@@ -21,6 +20,11 @@ public record RelationSchema(List<ResultColumn> columns, String postgresTemplate
 
   /** Returns the {@link #postgresTemplate} of {@code name}, or "". It checks no rights. */
   public static String findTemplate(QueryContext context, TableName name) {
-    return context.snapshot().findRelation(name).flatMap(RelationResolver::findView).map(Relation.View::postgresTemplate).orElse("");
+    return context
+        .snapshot()
+        .findRelation(name)
+        .flatMap(RelationResolver::findView)
+        .map(Relation.View::postgresTemplate)
+        .orElse("");
   }
 }

@@ -156,7 +156,10 @@ final class CatalogTables {
           .add(assignOid(Identifiers.quote(dataset.name())))
           .add(relation.name())
           .add(RelationResolver.findView(relation).map(Relation.View::sql).orElse(null))
-          .add(RelationResolver.findView(relation).map(view -> view.isMaterialized() ? "m" : "v").orElse("r"));
+          .add(
+              RelationResolver.findView(relation)
+                  .map(view -> view.isMaterialized() ? "m" : "v")
+                  .orElse("r"));
     }
   }
 
@@ -185,7 +188,7 @@ final class CatalogTables {
     }
     for (Relation relation : listRelations(dataset)) {
       Relation.View definition = RelationResolver.findView(relation).orElse(null);
-if (definition != null) {
+      if (definition != null) {
         TableName view = new TableName(dataset.name(), relation.name());
         int position = 0;
         for (ResultColumn column : describeView(view)) {

@@ -107,8 +107,10 @@ record SessionEnvironment(
   public int getMaxLength(List<String> name, int index) {
     Snapshot snapshot = context.get().snapshot();
     TableName relation = statement.qualifyName(name);
-    Relation.View view = snapshot.findRelation(relation).flatMap(RelationResolver::findView).orElse(null);
-return view != null ? view.getMaxLength(index)
+    Relation.View view =
+        snapshot.findRelation(relation).flatMap(RelationResolver::findView).orElse(null);
+    return view != null
+        ? view.getMaxLength(index)
         : snapshot
             .findTable(relation)
             .map(table -> table.getSchema().columns().get(index).maxLength())

@@ -1,17 +1,15 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.query.bind.RelationResolver;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.root.Definition;
-import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.catalog.CatalogQuery;
 import dev.lockstep.postgres.catalog.CatalogScope;
 import dev.lockstep.postgres.dialect.Dialect;
+import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.server.auth.Grants;
 import java.time.ZoneId;
 import java.util.List;

@@ -344,7 +344,8 @@ public final class LockstepTarget implements Target {
         "jdbc:postgresql://%s:%d/lockstep".formatted(url.getHost(), url.getPort() + 1),
         Map.of(
             "user",
-            "lockstep",
+            // Every JWT starts with the encoding of {".
+            token.startsWith("eyJ") ? "jwt" : "lockstep",
             "password",
             token,
             "socketTimeout",

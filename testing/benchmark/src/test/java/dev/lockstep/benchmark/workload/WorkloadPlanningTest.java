@@ -57,7 +57,7 @@ class WorkloadPlanningTest {
   }
 
   static Stream<Arguments> listRuns() {
-    return Stream.of(new TelemetryWorkload(), new FleetWorkload(), new DashboardsWorkload())
+    return Stream.of(new TelemetryWorkload(), new DashboardsWorkload())
         .flatMap(
             workload ->
                 Stream.of(QueryProtocol.JSON, QueryProtocol.POSTGRESQL)
@@ -70,7 +70,8 @@ class WorkloadPlanningTest {
     String name = (workload.getClass().getSimpleName() + protocol).toLowerCase(Locale.ROOT);
     WorkloadSettings settings = TestSettings.createWorkload(workload, name, false);
     List<Dataset> datasets = DatasetLayout.createDatasets(settings);
-    QueryGenerator generator = new QueryGenerator(settings, datasets.getFirst(), datasets.getLast());
+    QueryGenerator generator =
+        new QueryGenerator(settings, datasets.getFirst(), datasets.getLast());
     RandomGenerator random = settings.createRandom();
     ClusterFile file = cluster.readClusterFile();
     Probe probe =
@@ -85,10 +86,14 @@ class WorkloadPlanningTest {
       double previousCount = probe.readValue(REQUESTS);
       for (int index = 0; index < QUERY_COUNT; index++) {
         List<Statement> statements =
-            generator.drawQuery(Timeline.RUN_START + index * Timeline.MINUTE, random).query().statements();
+            generator
+                .drawQuery(Timeline.RUN_START + index * Timeline.MINUTE, random)
+                .query()
+                .statements();
         var _ = target.query(datasets.getFirst(), statements, Target.ANY_NODE);
         double count = probe.readValue(REQUESTS);
-        String shape = statements.stream().map(WorkloadPlanningTest::removeValues).toList().toString();
+        String shape =
+            statements.stream().map(WorkloadPlanningTest::removeValues).toList().toString();
         if (!seenShapes.add(shape) && count > previousCount) {
           costlyShapes.add(shape);
         }

@@ -126,9 +126,9 @@ final class DdlGenerator {
     schema.putTable(
         table.withColumns(Stream.concat(table.columns().stream(), Stream.of(column)).toList()));
     if (schema.hasNaturalView()) {
-schema.clearViews();
-}
-return List.of(alterTable(table, "ADD COLUMN " + column.toDefinition()));
+      schema.clearViews();
+    }
+    return List.of(alterTable(table, "ADD COLUMN " + column.toDefinition()));
   }
 
   /** Drops the last column: DuckDB cannot drop one that precedes a key column. */

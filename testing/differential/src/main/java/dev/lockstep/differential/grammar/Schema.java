@@ -12,7 +12,7 @@ final class Schema {
 
   private boolean hasNaturalView;
 
-void putTable(Table table) {
+  void putTable(Table table) {
     tables.put(table.name(), table);
   }
 
@@ -21,19 +21,19 @@ void putTable(Table table) {
   }
 
   void putView(Relation view, String definition) {
-views.put(view.sql(), view);
-hasNaturalView |= definition.contains(" NATURAL ");
-}
+    views.put(view.sql(), view);
+    hasNaturalView |= definition.contains(" NATURAL ");
+  }
 
-/** Returns whether a new column could become a join key of a view, which is then refused. */
-boolean hasNaturalView() {
-return hasNaturalView;
-}
+  /** Returns whether a new column could become a join key of a view, which is then refused. */
+  boolean hasNaturalView() {
+    return hasNaturalView;
+  }
 
   /** Stops the use of all views, after DDL that may have removed a column that they read. */
   void clearViews() {
     views.clear();
-hasNaturalView = false;
+    hasNaturalView = false;
   }
 
   int getViewCount() {
