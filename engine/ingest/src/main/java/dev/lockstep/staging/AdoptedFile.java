@@ -22,11 +22,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** What a commit records about a Parquet file that another writer produced for a table. */
 record AdoptedFile(
-    long rowCount, List<Integer> columnIds, Bounds bounds, Optional<KeyHashes> keyHashes) {
+    long rowCount,
+    long nullCount,
+    List<Integer> columnIds,
+    Bounds bounds,
+    Optional<KeyHashes> keyHashes) {
   static AdoptedFile inspect(TableSchema schema, Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       ParquetFooter footer = ParquetFooter.read(channel);
@@ -46,10 +52,22 @@ record AdoptedFile(
       }
       return new AdoptedFile(
           footer.getRowCount(),
+          countNulls(footer),
           columns.keySet().stream().map(Column::id).toList(),
           footer.computeBounds(columns),
           hashKeys(schema.getKeyColumns(), columns, footer, channel));
     }
+  }
+
+  private static long countNulls(ParquetFooter footer) {
+    long nullCount = 0;
+    for (RowGroup rowGroup : footer.getRowGroups()) {
+      for (ParquetColumn column : footer.getColumns()) {
+        Statistics statistics = column.getChunk(rowGroup).getStatistics();
+        nullCount += statistics == null ? 0 : statistics.getNull_count();
+      }
+    }
+    return nullCount;
   }
 
   /** Compaction may write JSON as text. */

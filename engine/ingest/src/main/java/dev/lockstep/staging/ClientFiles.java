@@ -84,7 +84,12 @@ public final class ClientFiles {
    */
   public StagedFile describeFile(
       TableSchema schema, DataFile file, Supplier<StoredTail> tailReader) {
-    StoredTail tail = readTail(file, tailReader);
+    StagedFile described = describeContent(schema, file, readTail(file, tailReader));
+    return new StagedFile(
+        WideBounds.omitRareBounds(schema, described.file()), described.keyHashes());
+  }
+
+  private StagedFile describeContent(TableSchema schema, DataFile file, StoredTail tail) {
     ParquetFooter footer = tail.parseFooter();
     checkRowCount(file, footer);
     Map<Column, ParquetColumn> columns = mapColumns(schema, file, footer);
@@ -203,6 +208,7 @@ public final class ClientFiles {
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     Map<Column, ColumnBuffer> keyBuffers = new LinkedHashMap<>();
     long decodedBytes = 0;
+    long nullCount = 0;
     declareLoad(footer.getUncompressedBytes());
     for (var entry : columns.entrySet()) {
       Column column = entry.getKey();
@@ -213,6 +219,7 @@ public final class ClientFiles {
       }
       // The footer counts the values of a dictionary once.
       decodedBytes += values.get().getDecodedBytes();
+      nullCount += values.get().getNullCount();
       declareLoad(decodedBytes);
       ColumnBounds actual = SmallColumns.computeBounds(values.get());
       if (!content
@@ -227,7 +234,10 @@ public final class ClientFiles {
     }
     return Optional.of(
         new StagedFile(
-            describeByBounds(file, new Bounds(bounds)).file().withDecodedBytes(decodedBytes),
+            describeByBounds(file, new Bounds(bounds)).file().toBuilder()
+                .setDecodedBytes(decodedBytes)
+                .setNullCount(nullCount)
+                .build(),
             schema.hasPrimaryKey()
                 ? hashUniqueKeys(schema, keyBuffers, content)
                 : Optional.empty()));

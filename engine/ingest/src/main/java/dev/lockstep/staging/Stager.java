@@ -407,15 +407,20 @@ public final class Stager {
 
   private static DataFile describeFile(
       TableSchema schema, ParquetEncoder encoder, FileLocation location) {
-    return new DataFile(
-            location,
-            encoder.getRowCount(),
-            schema.id(),
-            schema.getColumnIds(),
-            List.of(),
-            encoder.getBounds())
-        .withDecodedBytes(encoder.getDecodedBytes())
-        .withResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
+    DataFile file =
+        new DataFile(
+                location,
+                encoder.getRowCount(),
+                schema.id(),
+                schema.getColumnIds(),
+                List.of(),
+                encoder.getBounds())
+            .toBuilder()
+                .setDecodedBytes(encoder.getDecodedBytes())
+                .setNullCount(encoder.getNullCount())
+                .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE)
+                .build();
+    return WideBounds.omitRareBounds(schema, file);
   }
 
   /**
@@ -443,15 +448,16 @@ public final class Stager {
       file.verifyContent();
       AdoptedFile adopted = AdoptedFile.inspect(schema, file.path());
       FileLocation location = mayPack ? packOrUploadFile(file) : uploadFile(file);
-      return new StagedFile(
+      DataFile described =
           new DataFile(
-              location,
-              adopted.rowCount(),
-              schema.id(),
-              adopted.columnIds(),
-              List.of(),
-              adopted.bounds()),
-          adopted.keyHashes());
+                  location,
+                  adopted.rowCount(),
+                  schema.id(),
+                  adopted.columnIds(),
+                  List.of(),
+                  adopted.bounds())
+              .toBuilder().setNullCount(adopted.nullCount()).build();
+      return new StagedFile(WideBounds.omitRareBounds(schema, described), adopted.keyHashes());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot stage " + file.path(), e);
     }

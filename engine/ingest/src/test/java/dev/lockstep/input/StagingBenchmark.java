@@ -72,7 +72,7 @@ final class StagingBenchmark {
         Statement statement = connection.createStatement()) {
       statement.execute("SET autoinstall_known_extensions = false");
       for (String format : formats) {
-        for (int rowCount : new int[] {40, 1_000, 300_000}) {
+        for (int rowCount : new int[] {40, 1_000, 36_000, 300_000}) {
           // Several inputs, so that branch predictors and caches cannot learn one.
           List<Callable<RowSource>> inputs = new ArrayList<>();
           while (inputs.size() < Math.ceilDiv(8_000, rowCount)) {

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *     They lack the rows of {@code deletionVector}.
  * @param deletionVector the rows that compaction has found deleted. {@code rowCount} and {@code
  *     bounds} still include them.
+ * @param nullCount the NULLs in all columns; 0 if unknown
+ * @param omitsBounds whether the writer knew true bounds for every column, and left out some
  */
 public record DataFile(
     FileLocation location,
@@ -47,7 +49,9 @@ public record DataFile(
     List<Long> importIds,
     List<PartialAggregate> partials,
     Resolution resolution,
-    @Nullable DeletionVector deletionVector) {
+    @Nullable DeletionVector deletionVector,
+    long nullCount,
+    boolean omitsBounds) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -67,6 +71,7 @@ public record DataFile(
         deletionVector,
         rowCount);
     checkArgument(decodedBytes >= 0, "decodedBytes=%s is negative", decodedBytes);
+    checkArgument(nullCount >= 0, "nullCount=%s is negative", nullCount);
     checkArgument(level >= 0 && level <= MAX_LEVEL, "level=%s is out of range", level);
     checkArgument(
         importedNames.isEmpty() || importedNames.size() == columnIds.size(),
@@ -95,7 +100,9 @@ public record DataFile(
         List.of(),
         List.of(),
         Resolution.NONE,
-        /* deletionVector= */ null);
+        /* deletionVector= */ null,
+        /* nullCount= */ 0,
+        /* omitsBounds= */ false);
   }
 
   public DataFileBuilder toBuilder() {
@@ -183,7 +190,9 @@ public record DataFile(
    * for a column of a client's file only if it has compared its statistics with its values.
    */
   public Set<Integer> listUncheckedColumnIds() {
-    return Sets.difference(Set.copyOf(columnIds), bounds.listColumnIds());
+    return omitsBounds && !bounds.isUnknown()
+        ? Set.of()
+        : Sets.difference(Set.copyOf(columnIds), bounds.listColumnIds());
   }
 
   /** Returns false if the location or the decoded size shows that a node described this file. */
@@ -229,6 +238,8 @@ public record DataFile(
     return file.toBuilder()
         .setPartials(List.of())
         .setDeletionVector(null)
+        .setNullCount(0)
+        .setOmitsBounds(false)
         .setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE))
         .build();
   }
@@ -251,6 +262,8 @@ public record DataFile(
             .addAllImportedNames(importedNames)
             .setSourceUri(sourceUri)
             .setDecodedBytes(decodedBytes)
+            .setNullCount(nullCount)
+            .setOmitsBounds(omitsBounds)
             .setLevel(level)
             .setResolution(RESOLUTIONS.indexOf(resolution))
             .addAllImportIds(importIds)
@@ -289,6 +302,8 @@ public record DataFile(
         proto.getImportIdsList(),
         Lists.transform(proto.getPartialsList(), PartialAggregate::fromProto),
         RESOLUTIONS.get(proto.getResolution()),
-        proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null);
+        proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null,
+        proto.getNullCount(),
+        proto.getOmitsBounds());
   }
 }

@@ -19,8 +19,12 @@ public final class DataFileBuilder {
   private List<PartialAggregate> partials;
   private Resolution resolution;
   private @Nullable DeletionVector deletionVector;
+  private long nullCount;
+  private boolean omitsBounds;
 
   DataFileBuilder(DataFile file) {
+    this.nullCount = file.nullCount();
+    this.omitsBounds = file.omitsBounds();
     this.location = file.location();
     this.rowCount = file.rowCount();
     this.schemaId = file.schemaId();
@@ -86,6 +90,16 @@ public final class DataFileBuilder {
     return this;
   }
 
+  public DataFileBuilder setNullCount(long nullCount) {
+    this.nullCount = nullCount;
+    return this;
+  }
+
+  public DataFileBuilder setOmitsBounds(boolean omitsBounds) {
+    this.omitsBounds = omitsBounds;
+    return this;
+  }
+
   public DataFile build() {
     return new DataFile(
         location,
@@ -100,6 +114,8 @@ public final class DataFileBuilder {
         importIds,
         partials,
         resolution,
-        deletionVector);
+        deletionVector,
+        nullCount,
+        omitsBounds);
   }
 }

@@ -99,6 +99,7 @@ public final class ColumnChunkEncoder {
     return new EncodedChunk(
         column,
         values.getRowCount(),
+        values.getNullCount(),
         encoding,
         writer.finishChunk(),
         profile == EncodingProfile.FAST ? null : statistics.toParquet(),

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 record EncodedChunk(
     Column column,
     int rowCount,
+    int nullCount,
     Encoding encoding,
     PageWriter.Pages pages,
     @Nullable Statistics statistics,

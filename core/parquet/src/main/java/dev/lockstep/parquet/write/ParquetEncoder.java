@@ -57,6 +57,7 @@ public final class ParquetEncoder {
 
   private long rowCount;
   private long decodedBytes;
+  private long nullCount;
   private long drainedBytes;
 
   public ParquetEncoder(List<Column> columns) {
@@ -130,9 +131,11 @@ public final class ParquetEncoder {
   public void writeRows(List<ColumnBuffer> buffers, int[] rows, int maxGroupRowCount) {
     reserveRows(rows.length);
     RowSizes sizes = new RowSizes(buffers);
+    // A scan decodes a NULL to a full slot.
+    int maxRowCount = Math.min(maxGroupRowCount, RowGroupLimits.getMaxRowCount(columns.size()));
     for (int end = 0; end < rows.length; ) {
       int start = end;
-      int maxEnd = start + Math.min(rows.length - start, maxGroupRowCount);
+      int maxEnd = start + Math.min(rows.length - start, maxRowCount);
       int groupEnd = sizes.findEnd(rows, start, maxEnd, RowGroupLimits.TARGET_BYTES);
       writeRowGroup(
           groupEnd - start,
@@ -168,6 +171,7 @@ public final class ParquetEncoder {
     for (int index = 0; index < chunks.size(); index++) {
       EncodedChunk chunk = chunks.get(index);
       decodedBytes += chunk.decodedBytes();
+      nullCount += chunk.nullCount();
       if (index == bounds.size()) {
         bounds.add(chunk.bounds());
       } else {
@@ -209,6 +213,10 @@ public final class ParquetEncoder {
 
   public long getDecodedBytes() {
     return decodedBytes;
+  }
+
+  public long getNullCount() {
+    return nullCount;
   }
 
   public Bounds getBounds() {

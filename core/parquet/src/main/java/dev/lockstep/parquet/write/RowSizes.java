@@ -3,7 +3,9 @@ package dev.lockstep.parquet.write;
 import dev.lockstep.format.table.DataFile;
 import java.util.List;
 
-/** The decoded sizes of the rows in some column buffers, which must not change. */
+/**
+ * The sizes of the rows in some column buffers, as if NULLs, which have none, were spread evenly.
+ */
 public final class RowSizes {
   private final List<ColumnBuffer> binaryBuffers;
   private final long fixedRowBytes;
@@ -11,7 +13,11 @@ public final class RowSizes {
 
   public RowSizes(List<ColumnBuffer> buffers) {
     this.binaryBuffers = buffers.stream().filter(ColumnBuffer::isBinary).toList();
-    this.fixedRowBytes = (long) buffers.size() * DataFile.BYTES_PER_VALUE;
+    long valueCount = buffers.stream().mapToLong(ColumnBuffer::getValueCount).sum();
+    this.fixedRowBytes =
+        Math.ceilDiv(
+            Math.max(1, valueCount) * DataFile.BYTES_PER_VALUE,
+            Math.max(1, buffers.getFirst().getRowCount()));
     this.binaryBytes = binaryBuffers.stream().mapToLong(ColumnBuffer::getByteCount).sum();
   }
 

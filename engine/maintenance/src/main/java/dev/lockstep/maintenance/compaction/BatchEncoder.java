@@ -4,9 +4,11 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.parquet.metadata.ParquetTypes;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ParquetEncoder;
+import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.parquet.write.RowOrder;
 import dev.lockstep.parquet.write.RowSizes;
 import dev.lockstep.scan.vector.Batch;
@@ -23,7 +25,10 @@ import java.util.List;
  */
 final class BatchEncoder {
   /** The strings of a column share one array. */
-  static final long MAX_DECODED_BYTES = 1 << 30;
+  static final long MAX_BUFFER_BYTES = 1 << 30;
+
+  /** A NULL takes one bit, and one and a half in the index by which sorted rows are gathered. */
+  static final int NULLS_PER_BYTE = 4;
 
   /** That array doubles when it is full. */
   private static final int BINARY_COPY_COUNT = 3;
@@ -39,19 +44,29 @@ final class BatchEncoder {
     this.expectedRowCount = expectedRowCount;
   }
 
-  /** Returns about the peak heap of a merge, with its sort and its encoded output. */
-  static long estimateHeapBytes(
-      List<Column> columns, long rowCount, long decodedBytes, long storedBytes) {
-    long slotBytes = rowCount * columns.size() * DataFile.BYTES_PER_VALUE;
+  /** Returns about the peak heap of a merge of {@code inputs}, without its encoded output. */
+  static long estimateHeapBytes(List<Column> columns, List<FileEntry> inputs, FileWeights weights) {
     long fixedBinaryCount =
         columns.stream().filter(ParquetTypes::isBinary).count()
             - FileWeights.listStringColumns(columns).size();
-    long binaryBytes =
-        Math.max(0, decodedBytes - slotBytes) + rowCount * fixedBinaryCount * 2 * Long.BYTES;
-    return slotBytes
-        + BINARY_COPY_COUNT * binaryBytes
-        + 3 * storedBytes
-        + rowCount * RowOrder.BYTES_PER_ROW;
+    long heapBytes = 0;
+    long nullCount = 0;
+    for (FileEntry input : inputs) {
+      DataFile file = FileWeights.getFile(input);
+      long slotBytes = file.rowCount() * file.columnIds().size() * DataFile.BYTES_PER_VALUE;
+      long binaryBytes =
+          Math.max(0, weights.getDecodedBytes(input) - slotBytes)
+              + file.rowCount() * fixedBinaryCount * 2 * Long.BYTES;
+      long missingCount = file.rowCount() * Math.max(0, columns.size() - file.columnIds().size());
+      nullCount += file.nullCount() + missingCount;
+      heapBytes +=
+          weights.getBufferBytes(input)
+              + (BINARY_COPY_COUNT - 1) * binaryBytes
+              + missingCount / NULLS_PER_BYTE
+              + file.rowCount() * RowOrder.BYTES_PER_ROW;
+    }
+    // The scan of one row group gives each NULL a slot.
+    return heapBytes + Math.min(nullCount * DataFile.BYTES_PER_VALUE, RowGroupLimits.MAX_BYTES / 2);
   }
 
   void addBatch(Batch batch) {

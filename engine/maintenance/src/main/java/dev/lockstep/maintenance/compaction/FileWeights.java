@@ -84,9 +84,18 @@ final class FileWeights {
 
   long getWeight(FileEntry entry) {
     DataFile file = getFile(entry);
-    long decodedBytes = getDecodedBytes(entry);
+    long bufferBytes = getBufferBytes(entry);
     return Longs.max(
-        file.location().length(), decodedBytes / DECODED_BYTES_PER_WEIGHT, getWideBytes(entry));
+        file.location().length(),
+        bufferBytes / DECODED_BYTES_PER_WEIGHT,
+        bufferBytes - file.rowCount() * MAX_NARROW_ROW_BYTES);
+  }
+
+  /** Returns the decoded size as {@link BatchEncoder} holds it, where a NULL takes no slot. */
+  long getBufferBytes(FileEntry entry) {
+    long nullCount = getFile(entry).nullCount();
+    return Math.max(0, getDecodedBytes(entry) - nullCount * DataFile.BYTES_PER_VALUE)
+        + nullCount / BatchEncoder.NULLS_PER_BYTE;
   }
 
   /** Returns the decoded bytes beyond those of narrow rows, which may be negative. */

@@ -36,6 +36,9 @@ final class TableRewriter {
   /** A merge of fewer decoded bytes waits for no memory. */
   static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
+  /** The encoder's buffer, the finished file, and the file with its checksums. */
+  private static final int OUTPUT_COPY_COUNT = 3;
+
   private final CompactionPlan plan;
   private final CompactionPlan.Merge merge;
   private final FileWeights weights;
@@ -130,13 +133,11 @@ final class TableRewriter {
     }
     long heapBytes =
         (outlierColumn.isPresent() ? inputRowCount * RowTimes.BYTES_PER_ROW : 0)
-            + BatchEncoder.estimateHeapBytes(
-                schema.columns(),
-                inputRowCount,
-                inputDecodedBytes,
-                Math.min(inputWeight, weights.getMaxOutputWeight()));
+            + BatchEncoder.estimateHeapBytes(schema.columns(), merge.inputs(), weights)
+            + OUTPUT_COPY_COUNT * Math.min(inputWeight, weights.getMaxOutputWeight());
+    long bufferBytes = merge.inputs().stream().mapToLong(weights::getBufferBytes).sum();
     // DuckDB can spill.
-    return inputDecodedBytes <= BatchEncoder.MAX_DECODED_BYTES && memory.canHold(heapBytes)
+    return bufferBytes <= BatchEncoder.MAX_BUFFER_BYTES && memory.canHold(heapBytes)
         ? memory.runWithReservation(heapBytes, this::writeInMemory)
         : memory.runWithReservation(
             weights.estimateScanBytes(merge.inputs(), inputDecodedBytes), this::writeWithDuckDb);

@@ -95,7 +95,10 @@ record FileFooter(
         new Segment.Source(store, file, blocks, Ints.toArray(file.columnIds()), columns);
     List<Segment> segments = new ArrayList<>();
     List<RowGroup> rowGroups = footer.getRowGroups();
-    Set<Integer> uncheckedIds = rowGroups.size() == 1 ? Set.of() : file.listUncheckedColumnIds();
+    // A packed file may have no statistics.
+    boolean hasFileBounds =
+        rowGroups.size() == 1 && (!file.omitsBounds() || file.location().isPacked());
+    Set<Integer> uncheckedIds = hasFileBounds ? Set.of() : file.listUncheckedColumnIds();
     List<Column> checkedColumns =
         tableColumns.stream().filter(column -> !uncheckedIds.contains(column.id())).toList();
     long firstPosition = 0;
@@ -106,7 +109,7 @@ record FileFooter(
       columns.forEach(column -> chunks.add(ChunkLocation.of(rowGroup, column)));
       Bounds fileBounds = file.bounds();
       BoundsSource bounds =
-          rowGroups.size() == 1
+          hasFileBounds
               ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, checkedColumns);
       Segment.RowGroupInfo info =
