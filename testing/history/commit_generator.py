@@ -35,7 +35,11 @@ _FORMAT_WEIGHTS = {
     "ndjson": 1,
     JSON_ROWS: 2,
 }
-_WIDER_TYPES = {"SMALLINT": ["INTEGER", "BIGINT"], "INTEGER": ["BIGINT"]}
+_WIDER_TYPES = {
+    "SMALLINT": ["INTEGER", "BIGINT", "DECIMAL(9,2)"],
+    "INTEGER": ["BIGINT", "DOUBLE"],
+    "DECIMAL(9,2)": ["DECIMAL(30,2)"],
+}
 
 
 def choose_tenant(choices: random.Random) -> int:

@@ -96,7 +96,7 @@ class CommitSender:
         return commit
 
     def _send_request(self, commit: Commit, batches: list[pa.Table | None]) -> Response:
-        reads_rows = any(item.op == "sql" or item.where for item in commit.operations)
+        reads_rows = any(item.op in ("sql", "alter") or item.where for item in commit.operations)
         deadline = time.monotonic() + (STATEMENT_RETRY_TIMEOUT_S if reads_rows else RETRY_TIMEOUT_S)
         while True:
             layout_seed = self._choices.getrandbits(32)

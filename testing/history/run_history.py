@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--retention-s", type=int, default=60)
     parser.add_argument("--max-row-count", type=int, default=40_000, help="of one operation")
     parser.add_argument("--rate-factor", type=float, default=1, help="shortens clients' pauses")
+    parser.add_argument("--node-count", type=int, default=3)
     parser.add_argument("--heap-size", default="1g")
     parser.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS)
     arguments, cluster_options = parser.parse_known_args()
@@ -39,7 +40,7 @@ def record_history(arguments: argparse.Namespace, path: Path) -> None:
     arguments.dir.mkdir()
     try:
         cluster.run_command(
-            *("cluster", "up", "--nodes=3", "--catalog-nodes=1"),
+            *("cluster", "up", f"--nodes={arguments.node_count}", "--catalog-nodes=1"),
             f"--retention={arguments.retention_s}s",
             f"--jvm-option=-Xmx{arguments.heap_size}",
             *("--node-option=cache-size=128MiB", "--node-option=query-memory=512MiB"),
