@@ -81,6 +81,14 @@ public interface InternalSession extends AutoCloseable {
   String bindSelect(String sql, List<? extends @Nullable Object> parameters);
 
   /**
+   * Like {@link #bindSelect}, but narrows the scans by joins, subqueries and limits, for which it
+   * reads their smaller inputs. {@link #getScans} reports the narrower filters.
+   *
+   * @param pruningSql {@code sql}, or a query with the same scans that depends on the same rows
+   */
+  String bindPrunedSelect(String sql, String pruningSql);
+
+  /**
    * Returns whether an untrusted SELECT or one of its views calls a random function or draws a
    * sample. It does not count as a {@link #bindSelect}.
    */

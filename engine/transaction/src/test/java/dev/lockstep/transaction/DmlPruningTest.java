@@ -1,5 +1,8 @@
 package dev.lockstep.transaction;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.common.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -55,6 +58,64 @@ class DmlPruningTest extends WarehouseTestBase {
               .as(statement)
               .isEqualTo(expectedValues);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE fleet.big t SET n = s.n * 1.5 FROM fleet.batch s WHERE t.id = s.id | 100000 | 9
+          UPDATE fleet.big SET n = 2 WHERE id IN (SELECT id FROM fleet.batch) | 100000 | 4
+          UPDATE fleet.big t SET n = s.n FROM (VALUES (7, 2), (9, 4)) s(id, n) WHERE t.id = s.id | 100000 | 6
+          DELETE FROM fleet.big t USING fleet.batch s WHERE t.id = s.id | 99998 | 0
+          DELETE FROM fleet.big WHERE id <= (SELECT max(id) FROM fleet.batch) | 99990 | 0
+          INSERT INTO fleet.big SELECT -id, s.n FROM fleet.big JOIN fleet.batch s USING (id) | 100002 | 6
+          INSERT INTO fleet.big FROM fleet.batch s WHERE NOT EXISTS (FROM fleet.big WHERE id = s.id) | 100000 | 0
+          MERGE INTO fleet.batch USING (SELECT b.* FROM fleet.big b JOIN fleet.batch USING (id)) s USING (id) WHEN MATCHED THEN DELETE | 100000 | 0
+          """)
+  void readsOnlyTheRowsThatAJoinOrSubqueryMatches(String sql, long rowCount, long total) {
+    long version = createBigTable();
+    warehouse.execute("INSERT INTO fleet.big VALUES (200000, 0)");
+
+    warehouse.commit(BaseVersion.of(version), Operation.Sql.of(sql));
+
+    assertThat(warehouse.query("SELECT count(*) - 1, sum(n) FROM fleet.big"))
+        .containsExactly(rowCount + "|" + total);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO fleet.big VALUES (7, 1)",
+        "DELETE FROM fleet.big WHERE id = 9",
+        "INSERT INTO fleet.batch VALUES (50, 1)",
+        "DELETE FROM fleet.batch WHERE id = 7"
+      })
+  void conflictsWithAChangeOfEitherSideOfAJoin(String laterSql) {
+    long version = createBigTable();
+    warehouse.execute(laterSql);
+    String sql = "UPDATE fleet.big t SET n = s.n FROM fleet.batch s WHERE t.id = s.id";
+
+    warehouse.assertRefused(
+        ErrorCode.CONFLICT, () -> warehouse.commit(BaseVersion.of(version), Operation.Sql.of(sql)));
+  }
+
+  @Test
+  void readsAllRowsOfACteThatAnAssignedValueAlsoReads() {
+    createBigTable();
+
+    warehouse.execute(
+        "WITH c AS (FROM fleet.big) UPDATE fleet.batch s SET n = (SELECT count(*) FROM c) FROM c WHERE c.id = s.id");
+
+    assertThat(readTable("fleet.batch")).containsExactly("7|100000", "9|100000");
+  }
+
+  private long createBigTable() {
+    return warehouse.execute(
+        "CREATE TABLE fleet.big AS SELECT range AS id, 0 AS n FROM range(100000)",
+        "CREATE TABLE fleet.batch (id BIGINT, n INT)",
+        "INSERT INTO fleet.batch VALUES (7, 2), (9, 4)");
   }
 
   @ParameterizedTest

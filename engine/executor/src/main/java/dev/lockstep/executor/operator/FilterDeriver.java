@@ -167,7 +167,7 @@ public final class FilterDeriver {
         new PlanExecution(fragment, tables, parameters, context, /* rewritesPlan= */ false)) {
       outputPredicate.ifPresent(execution.getRoot()::narrowRows);
       List<ScanOperator> scans = execution.getScanOperators();
-      boolean isEmpty = scans.size() > 1 && runUntilLargeScan(execution, scans);
+      boolean isEmpty = !scans.isEmpty() && hasJoin(fragment) && runUntilLargeScan(execution, scans);
       for (ScanOperator scan : scans) {
         filtersByTableIndex.merge(
             scan.getTableIndex(),
@@ -175,6 +175,10 @@ public final class FilterDeriver {
             (left, right) -> Filter.or(List.of(left, right)));
       }
     }
+  }
+
+  private static boolean hasJoin(PlanNode node) {
+    return node instanceof PlanNode.Join || node.listInputs().stream().anyMatch(FilterDeriver::hasJoin);
   }
 
   /** Returns whether the result proved to be empty. */

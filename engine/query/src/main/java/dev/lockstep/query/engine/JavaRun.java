@@ -92,6 +92,12 @@ final class JavaRun {
         components, execution.get(), context, sql, parameters, reason, this::deriveScans);
   }
 
+  /** Like {@link #deriveScans}, for a statement that is not run in Java. */
+  List<TableScan> planAndDeriveScans() {
+    var _ = runOrFallBack(this::planStatement);
+    return deriveScans();
+  }
+
   /**
    * Returns the tables of the statement, with the filters that its plan implies; none if it has no
    * plan.

@@ -46,8 +46,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** An {@link InternalSession} on one execution, and so on one connection. */
 final class Session implements InternalSession {
+  private static final long MIN_PRUNED_ROW_COUNT = 100_000;
 
   private final Components components;
+  private final QueryContext context;
   private final Execution execution;
   private final StatementBinder binder;
   private final ScanSources sources;
@@ -58,12 +60,15 @@ final class Session implements InternalSession {
   private boolean hasVolatileValue;
   private boolean mayReadUnwrittenNames;
   private boolean readsNow;
+  private boolean hasExposedRelation;
 
   Session(Components components, QueryContext context, Workload workload) {
     this.components = components;
     this.execution = components.openExecution(context);
     execution.setWorkload(workload);
-    this.binder = components.caches().createBinder(execution, context);
+    // The plan that narrows a statement's scans needs the same now() as the statement.
+    this.context = context.toBuilder().setNow(components.caches().resolveNow(context)).build();
+    this.binder = components.caches().createBinder(execution, this.context);
     this.accessPolicy = context.accessPolicy();
     this.sources = new ScanSources(components, execution, context);
   }
@@ -124,14 +129,54 @@ final class Session implements InternalSession {
   @Override
   public String bindSelect(String sql, List<? extends @Nullable Object> parameters) {
     execution.limitHeap();
-    BoundStatement statement = binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters));
-    scans.addAll(statement.listTableScans());
+    return renderSelect(
+        binder.bind(binder.parse(sql), SqlLiterals.renderAll(parameters)), List.of());
+  }
+
+  @Override
+  public String bindPrunedSelect(String sql, String pruningSql) {
+    execution.limitHeap();
+    BoundStatement statement = binder.bind(binder.parse(sql), List.of());
+    if (hasExposedRelation || !isWorthPlanning(statement.listTableScans())) {
+      return renderSelect(statement, List.of());
+    }
+    JavaRun run =
+        new JavaRun(
+            components,
+            components.executorResources(),
+            new LazyExecution(components, context, execution),
+            context,
+            pruningSql,
+            List.of());
+    return renderSelect(statement, run.planAndDeriveScans());
+  }
+
+  /** A lone scan is narrowed only by a limit or by constants, which saves little if it is small. */
+  private static boolean isWorthPlanning(List<TableScan> tableScans) {
+    return tableScans.size() > 1
+        || tableScans.stream()
+            .flatMap(scan -> scan.table().findSummary().stream())
+            .anyMatch(summary -> summary.rowCount() >= MIN_PRUNED_ROW_COUNT);
+  }
+
+  private String renderSelect(BoundStatement statement, List<TableScan> derivedScans) {
+    List<TableScan> boundScans = statement.listTableScans();
+    for (int index = 0; index < boundScans.size(); index++) {
+      TableScan scan = boundScans.get(index);
+      // The scan of an empty result may not have started, although its metadata was used.
+      Filter derived = derivedScans.isEmpty() ? Filter.none() : derivedScans.get(index).filter();
+      scans.add(
+          derived.equals(Filter.none())
+              ? scan
+              : new TableScan(
+                  scan.name(), scan.table(), Filter.and(List.of(scan.filter(), derived))));
+    }
     deterministic &= !statement.hasTrait(Trait.NONDETERMINISTIC);
     hasVolatileValue |= statement.hasTrait(Trait.VOLATILE_VALUE);
     mayReadUnwrittenNames |= statement.hasTrait(Trait.UNWRITTEN_NAMES);
     readsNow |= statement.hasTrait(Trait.READS_NOW);
     statement.configureConnection(execution);
-    return "(" + sources.renderStatement(statement, List.of()) + ")";
+    return "(" + sources.renderStatement(statement, derivedScans) + ")";
   }
 
   @Override
@@ -142,6 +187,7 @@ final class Session implements InternalSession {
 
   @Override
   public void exposeRelation(String name) {
+    hasExposedRelation = true;
     binder.exposeRelation(name);
   }
 

@@ -127,6 +127,8 @@ final class ChangeApplier {
       stageDeletes(removedRows);
     }
     stageAdditions();
+    session.recordLookup(
+        "(FROM %s UNION ALL FROM %s)".formatted(selectIdentities(addedRows), removedRows));
     return removalCount == 0 ? additionCount : session.countRows(CHANGES);
   }
 

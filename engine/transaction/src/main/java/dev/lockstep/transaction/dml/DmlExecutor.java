@@ -119,7 +119,7 @@ public final class DmlExecutor {
             ? Optional.empty()
             : findRowCondition(update.target(), update.from(), update.where(), session);
     String change = query.renderUpdate(query.bindAssignments(update.assignments()));
-    String changes = session.bindSelect(addTables(query, change, update.from(), update.where()));
+    String changes = bindChanges(session, query, change, update.from(), update.where());
     List<TableScan> scans = session.getScans();
     // A scan's filter is only a necessary condition, so prefer the exact predicate.
     if (predicate.isPresent() && scans.size() == 1) {
@@ -161,8 +161,7 @@ public final class DmlExecutor {
                   ? Optional.empty()
                   : findRowCondition(delete.target(), delete.using(), delete.where(), session);
           String changes =
-              session.bindSelect(
-                  addTables(query, query.renderDeletion(), delete.using(), delete.where()));
+              bindChanges(session, query, query.renderDeletion(), delete.using(), delete.where());
           if (predicate.isEmpty()) {
             session.recordScans(rowCondition);
             return new ChangeApplier(workspace, session, changes).applyDeletions();
@@ -223,6 +222,23 @@ public final class DmlExecutor {
         && otherTables.tokens().stream()
             .anyMatch(
                 token -> Ascii.equalsIgnoreCase(token.getUnquotedText(), target.getVisibleName()));
+  }
+
+  /** Binds the select list {@code change}, and prunes by the joins and subqueries of its rows. */
+  private static String bindChanges(
+      TableSession session,
+      ChangeQuery query,
+      String change,
+      @Nullable SqlFragment otherTables,
+      @Nullable SqlFragment where) {
+    String sql = addTables(query, change, otherTables, where);
+    // The casts of assigned values have no Java plan, and only a subquery among them reads rows.
+    if (SqlFragment.parse(change).mayHaveSubquery()) {
+      return session.bindPrunedSelect(sql, sql);
+    }
+    return otherTables != null || (where != null && where.mayHaveSubquery())
+        ? session.bindPrunedSelect(sql, addTables(query, "1", otherTables, where))
+        : session.bindSelect(sql);
   }
 
   /** The target comes last, because DuckDB lets a FROM item see the columns to its left. */

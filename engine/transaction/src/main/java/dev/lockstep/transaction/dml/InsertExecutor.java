@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.dml;
 
+import dev.lockstep.format.filter.Filter;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static dev.lockstep.format.schema.Identifiers.quote;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
@@ -155,7 +156,8 @@ final class InsertExecutor {
           case ValuesSource(var rows) -> renderValues(rows, listedColumns);
           case QuerySource source -> source.query().toString();
         };
-    String relation = session.bindSelect(ChangeQuery.addWithClause(with, sql));
+    String select = ChangeQuery.addWithClause(with, sql);
+    String relation = session.bindPrunedSelect(select, select);
     List<ResultColumn> sourceColumns = session.describe(relation);
     List<String> sourceNames = Lists.transform(sourceColumns, ResultColumn::name);
     List<Column> columns =
@@ -211,7 +213,7 @@ final class InsertExecutor {
     checkConflictTarget(onConflict);
     List<Column> keyColumns = schema.getKeyColumns();
     createInputTable(INPUT, input);
-    String target = session.exposeTable(session.computeValueFilter(INPUT, keyColumns));
+    String target = session.exposeEqualRows(INPUT, keyColumns, Filter.all(), Filter.none());
     String rowName = chooseRowName(onConflict);
     String source = exposeInput(renderDeduplication(onConflict), rowName);
     Function<Column, String> renderInput = column -> rowName + "." + quote(column.name());

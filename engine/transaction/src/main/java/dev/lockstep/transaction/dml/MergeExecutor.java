@@ -71,9 +71,8 @@ final class MergeExecutor {
         SharedCtes.storeShared(
             session, query.findWithClause(), List.of(merge.source()), listClauseFragments(merge));
     // Every clause must see the same source rows, even if the source is volatile.
-    session.createTemporaryTable(
-        SOURCE,
-        session.bindSelect(ChangeQuery.addWithClause(with, "SELECT * FROM " + merge.source())));
+    String sourceSql = ChangeQuery.addWithClause(with, "SELECT * FROM " + merge.source());
+    session.createTemporaryTable(SOURCE, session.bindPrunedSelect(sourceSql, sourceSql));
     List<ResultColumn> sourceColumns = session.describe(SOURCE);
     Optional<String> sourceTable = merge.findSourceTable().map(TableName::toSql);
     String source =
@@ -82,7 +81,7 @@ final class MergeExecutor {
     String sourceQualifier =
         sourceTable.filter(_ -> merge.hasDuplicateName()).orElse(quote(merge.sourceAlias()));
     String target =
-        query.renderTarget(session.exposeTable(computeTargetFilter(merge, sourceColumns)));
+        query.renderTarget(exposeTarget(merge, sourceColumns));
     List<String> selects = new ArrayList<>();
     for (MatchKind kind : MatchKind.values()) {
       String tables =
@@ -160,22 +159,35 @@ final class MergeExecutor {
         .toList();
   }
 
-  /** Returns a filter that every target row that affects the result satisfies. */
-  private Filter computeTargetFilter(Merge merge, List<ResultColumn> sourceColumns) {
+  /** Exposes at least the target rows that affect the result. */
+  private String exposeTarget(Merge merge, List<ResultColumn> sourceColumns) {
     List<Filter> filters = new ArrayList<>();
     for (WhenClause clause : merge.clauses()) {
       if (clause.matchKind() == MatchKind.NOT_MATCHED_BY_SOURCE) {
         filters.add(deriveFilter(merge, clause.condition(), sourceColumns));
       }
     }
-    if (!filters.contains(Filter.all())) {
-      filters.add(
-          Filter.and(
-              List.of(
-                  deriveFilter(merge, merge.condition(), sourceColumns),
-                  computeJoinFilter(merge, sourceColumns))));
+    if (filters.contains(Filter.all())) {
+      return session.exposeTable(Filter.all());
     }
-    return Filter.or(filters);
+    Filter unmatchedRows = Filter.or(filters);
+    Filter condition = deriveFilter(merge, merge.condition(), sourceColumns);
+    Map<Column, String> joinColumns = JoinColumns.find(merge, query, sourceColumns);
+    if (joinColumns.isEmpty() || session.mayHaveCollation(SOURCE)) {
+      return session.exposeTable(Filter.or(List.of(unmatchedRows, condition)));
+    }
+    String values =
+        joinColumns.entrySet().stream()
+            .map(
+                pair ->
+                    "TRY_CAST(%s AS %s) AS %s"
+                        .formatted(
+                            quote(pair.getValue()),
+                            pair.getKey().type(),
+                            pair.getKey().getPhysicalName()))
+            .collect(joining(", ", "(SELECT ", " FROM " + SOURCE + ")"));
+    return session.exposeEqualRows(
+        values, List.copyOf(joinColumns.keySet()), condition, unmatchedRows);
   }
 
   /** Returns the operands of {@code condition} that compare the target with constants. */
@@ -204,24 +216,6 @@ final class MergeExecutor {
         || (ConstantFolder.isSessionKeyword(token)
             && sourceColumns.stream()
                 .anyMatch(column -> Ascii.equalsIgnoreCase(column.name(), token.text())));
-  }
-
-  private Filter computeJoinFilter(Merge merge, List<ResultColumn> sourceColumns) {
-    Map<Column, String> joinColumns = JoinColumns.find(merge, query, sourceColumns);
-    if (joinColumns.isEmpty() || session.mayHaveCollation(SOURCE)) {
-      return Filter.all();
-    }
-    String values =
-        joinColumns.entrySet().stream()
-            .map(
-                pair ->
-                    "TRY_CAST(%s AS %s) AS %s"
-                        .formatted(
-                            quote(pair.getValue()),
-                            pair.getKey().type(),
-                            pair.getKey().getPhysicalName()))
-            .collect(joining(", ", "(SELECT ", " FROM " + SOURCE + ")"));
-    return session.computeValueFilter(values, List.copyOf(joinColumns.keySet()));
   }
 
   private static String renderJoin(Merge merge) {

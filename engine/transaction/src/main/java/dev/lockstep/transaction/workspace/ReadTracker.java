@@ -43,6 +43,9 @@ public final class ReadTracker {
     }
   }
 
+  /** Of all {@link ValueLookup}s of a commit. Each hash takes 22 bytes of SQL. */
+  static final int MAX_HASH_COUNT = 100_000;
+
   private final boolean hasNumericBase;
   private final Map<Long, Reads> readsByTableId = new LinkedHashMap<>();
   private final Set<Definition> definitions = new LinkedHashSet<>();
@@ -54,6 +57,8 @@ public final class ReadTracker {
   /** The LATEST BY tables that have been written without a read of the written keys. */
   private final Set<Long> conditionallyWrittenIds = new HashSet<>();
 
+  private int hashCount;
+
   ReadTracker(boolean hasNumericBase) {
     this.hasNumericBase = hasNumericBase;
   }
@@ -63,6 +68,14 @@ public final class ReadTracker {
     reads.predicates.add(predicate);
     // Which of the commit's own rows the read has seen depends on the live rows of their keys.
     reads.coversWrittenKeys |= conditionallyWrittenIds.contains(table.id());
+  }
+
+  boolean tryReserveHashes(int count) {
+    if (hashCount + count > MAX_HASH_COUNT) {
+      return false;
+    }
+    hashCount += count;
+    return true;
   }
 
   public void recordScans(List<TableScan> scans) {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction.workspace;
 
+import org.jspecify.annotations.Nullable;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -54,6 +55,11 @@ public final class TableSession implements AutoCloseable {
   private int nameCount;
   private boolean isTableExposed;
 
+  /** The read of {@link #exposeEqualRows}, until it is recorded. */
+  private @Nullable ValueLookup pendingLookup;
+
+  private Filter exposedFilter = Filter.all();
+
   TableSession(Workspace workspace, InternalSession session, BoundTable table) {
     this.workspace = workspace;
     this.session = session;
@@ -71,7 +77,15 @@ public final class TableSession implements AutoCloseable {
    * observe that reads columns without naming them.
    */
   public String bindSelect(String sql) {
-    String relation = session.bindSelect(sql, List.of());
+    return recordBinding(session.bindSelect(sql, List.of()));
+  }
+
+  /** Like {@link #bindSelect}; see {@link InternalSession#bindPrunedSelect}. */
+  public String bindPrunedSelect(String sql, String pruningSql) {
+    return recordBinding(session.bindPrunedSelect(sql, pruningSql));
+  }
+
+  private String recordBinding(String relation) {
     if (session.hasVolatileValue()
         || (session.readsNow() && workspace.isNowVolatile())
         || workspace.readsVolatileRows(getScans())) {
@@ -187,26 +201,19 @@ public final class TableSession implements AutoCloseable {
 
   /** Returns the live rows of the table that equal a row of {@code relation} on {@code columns}. */
   public String bindEqualRows(String relation, List<Column> columns) {
-    Filter filter = computeValueFilter(relation, columns);
+    Filter filter = ValueFilters.computeFilter(session, relation, columns).filter();
     return SqlText.renderSemiJoin(session.bindTable(storedTable, filter), relation, columns);
   }
 
   /** Records a read of at least the rows of {@link #bindEqualRows}. */
   public void recordEqualRows(String relation, List<Column> columns) {
-    Filter filter = computeValueFilter(relation, columns);
-    workspace
-        .getReads()
-        .recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
+    new ValueLookup(table, relation, columns, Filter.all()).recordRead(session, workspace.getReads());
   }
 
   public String bindMatchingRows(RowPredicate predicate) {
     return "(FROM %s WHERE %s)"
         .formatted(
             session.bindTable(storedTable, predicate.filter()), session.renderPredicate(predicate));
-  }
-
-  public Filter computeValueFilter(String relation, List<Column> columns) {
-    return ValueFilters.computeFilter(session, relation, columns);
   }
 
   /** Returns a name under which user SQL can read {@code relation}. */
@@ -229,11 +236,45 @@ public final class TableSession implements AutoCloseable {
    * that SQL must not depend on rows that fail {@code filter}.
    */
   public String exposeTable(Filter filter) {
-    workspace.getRights().checkReadable(table.name().dataset());
-    isTableExposed = true;
+    recordFilter(filter);
+    return exposeRows(filter);
+  }
+
+  /**
+   * Like {@link #exposeTable}, for the rows that satisfy {@code otherRows}, and those that satisfy
+   * {@code condition} and equal a row of {@code relation} on {@code columns}. {@link #recordLookup}
+   * completes the read.
+   */
+  public String exposeEqualRows(
+      String relation, List<Column> columns, Filter condition, Filter otherRows) {
+    ValueFilters.Result values = ValueFilters.computeFilter(session, relation, columns);
+    Filter filter = Filter.or(List.of(otherRows, Filter.and(List.of(condition, values.filter()))));
+    if (values.isExact()) {
+      return exposeTable(filter);
+    }
+    recordFilter(otherRows);
+    pendingLookup = new ValueLookup(table, relation, columns, condition);
+    exposedFilter = filter;
+    return exposeRows(filter);
+  }
+
+  /** Records the read of {@link #exposeEqualRows}. The caller has recorded {@code writtenKeys}. */
+  public void recordLookup(String writtenKeys) {
+    if (pendingLookup != null) {
+      pendingLookup.omitKeys(writtenKeys).recordRead(session, workspace.getReads());
+      pendingLookup = null;
+    }
+  }
+
+  private void recordFilter(Filter filter) {
     workspace
         .getReads()
         .recordRead(table, FilterSql.createCoveringPredicate(filter, table.schema()));
+  }
+
+  private String exposeRows(Filter filter) {
+    workspace.getRights().checkReadable(table.name().dataset());
+    isTableExposed = true;
     return exposeRelation(
         "(SELECT %s FROM %s)"
             .formatted(
@@ -329,6 +370,10 @@ public final class TableSession implements AutoCloseable {
 
   @Override
   public void close() {
+    // The statement has ended early, and its error can reveal any of the exposed rows.
+    if (pendingLookup != null) {
+      recordFilter(exposedFilter);
+    }
     session.close();
   }
 }

@@ -31,10 +31,13 @@ final class ValueFilters {
           Instant.MIN,
           Instant.MAX);
 
+  /** Unless {@code isExact}, {@code filter} also covers other values. */
+  record Result(Filter filter, boolean isExact) {}
+
   private ValueFilters() {}
 
   /** Returns a filter on {@code columns} that every row of {@code relation} satisfies. */
-  static Filter computeFilter(InternalSession session, String relation, List<Column> columns) {
+  static Result computeFilter(InternalSession session, String relation, List<Column> columns) {
     List<List<@Nullable Object>> rows =
         session
             .query(
@@ -42,7 +45,7 @@ final class ValueFilters {
                     .formatted(listPhysicalNames(columns), relation, MAX_LISTED_VALUE_COUNT + 1))
             .readAllRows();
     if (rows.size() <= MAX_LISTED_VALUE_COUNT) {
-      return Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList());
+      return new Result(Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList()), true);
     }
     String extremes =
         joinColumns(
@@ -60,7 +63,7 @@ final class ValueFilters {
       boolean hasNulls = Boolean.TRUE.equals(values.next());
       ranges.add(hasNulls ? Filter.or(List.of(range, new Filter.IsNull(column.id()))) : range);
     }
-    return Filter.and(ranges);
+    return new Result(Filter.and(ranges), false);
   }
 
   private static Filter createRowFilter(List<Column> columns, List<@Nullable Object> row) {
