@@ -77,6 +77,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [short-statements](short-statements.md): The fixed cost of small joins and scans
 - [view-maintenance](view-maintenance.md): Partial aggregates against maintenance in the commit
 - [duckdb-upgrades](duckdb-upgrades.md): Removing the ties to one build of DuckDB
+- [duckdb-test-replay](duckdb-test-replay.md): Replaying DuckDB's later tests, and the differences
+- [dml-read-sets](dml-read-sets.md): Pruning DML by joins, and exact reads of many keys
 - [duckdb-processes](duckdb-processes.md): Isolating DuckDB in child processes
 - [local-file-integrity](local-file-integrity.md): Detecting damaged files on a node's disk
 - [hot-tables](hot-tables.md): Hot tables (removed)

@@ -20,7 +20,7 @@ One delete with 500 lists had the same effect. The Kafka sink sends that form fo
 Temporary tables of the candidate rows were rejected: one large delete would have had to be copied.
 
 **Elsewhere.** Scans apply tombstones in Java. After 2,000 such deletes, queries and a materialized view answered correctly in 0.1 s, and a commit with the old base took 0.6 s. A transaction ran 400 such deletes in 3 s. With 500 of them, diffs, an Iceberg export, compaction and a commit of 400 overwrites also worked.
-[A user's own statement with hundreds of lists](statement-with-many-lists-is-slow.md) is still slow.
+[A user's own statement with hundreds of lists](statement-with-many-lists-is-slow.md) was slow too.
 
 **Test.** `ManyConditionsConflictTest.commitsAfterHundredsOfDeletesOfOtherRows` and `checksOneDeleteWithHundredsOfLists` crashed DuckDB before the fix.
 `namesTheEarliestConflictInAnyGroup` passes with the single statement too, and so shows equal results. `StoredPredicateTest.matchesTheSameRowsInTheLastOfManyLists` covers `list_contains` by type.

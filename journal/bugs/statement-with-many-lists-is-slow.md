@@ -1,6 +1,6 @@
 # One UPDATE or DELETE with hundreds of IN lists takes a minute
 
-- Status: open
+- Status: fixed
 - Ids: none
 - Rank: 3
 - Found by: a fixer (a model), looking for [the conflict check's mistake](conflict-check-crashes-on-many-lists.md) elsewhere
@@ -10,6 +10,6 @@ A `SELECT` with that condition took 1.4 s. The `DELETE` in an HTTP commit, which
 
 **Cause.** Inferred, not profiled: DuckDB runs the user's own condition, and plans each list as a join. The conflict check crashed it with as many.
 
-**Attempts.** None. A fix must rewrite the user's lists, and `list_contains` differs from `IN` for NULL elements and for literals that need a cast.
+**Fix.** [DuckDB 2.0.1](../duckdb-upgrades.md) no longer plans these lists as joins. The `UPDATE` took 4.2 s and the `DELETE` 2.8 s, in one run on two busy cores.
 
-**Test.** `JoinPlanTest.plansManyValueListsWithFewJoins` is expected to fail. It shows the joins, not the time.
+**Test.** `JoinPlanTest.plansManyValueListsWithFewJoins`. It shows the joins, not the time.

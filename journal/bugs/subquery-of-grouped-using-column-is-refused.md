@@ -1,6 +1,6 @@
 # A subquery cannot always read a grouped column of `USING`
 
-- Status: open with several grouping sets, after a `FULL JOIN`, in an aliased join, and for a `bigint` or `numeric` beside a float; otherwise fixed
+- Status: open with several grouping sets, if the subquery's output is just the column; otherwise fixed
 - Rank: 3
 - Found by: a developer (a model), comparing generated statements with PostgreSQL 15
 
@@ -10,8 +10,9 @@
 
 **Fix.** After a `GROUP BY` with one grouping set, a subquery reads the qualified column of the side that the merged column equals. If the key is computed, that side becomes a further key, which forms the same groups.
 
-**Still open.** With several sets, the further key would change how [grouping sets match](grouping-sets-match-translation.md) the qualified name. A `FULL JOIN` has no such side, and two `bigint` values can be one float.
+**Still open.** [DuckDB 2.0.1](../duckdb-upgrades.md) binds a computed key in a subquery, which repaired the cases with `FULL JOIN`, aliased joins and floats. `SELECT (SELECT k) ... GROUP BY ROLLUP (k)` is still refused:
+a further key would change how [grouping sets match](grouping-sets-match-translation.md) the qualified name.
 
 **Failed attempts and cost.** None.
 
-**Tests.** `NameResolutionTest.readsAGroupedColumnOfUsingWithTwoTypesInASubquery` and `namesAnOutputLikeTheGroupedColumnOfUsingThatItsSubqueryReads` failed without the fix. `readsARolledUpColumnOfUsingWithTwoTypesInASubquery` is expected to fail.
+**Tests.** `NameResolutionTest.readsAGroupedColumnOfUsingWithTwoTypesInASubquery` and `namesAnOutputLikeTheGroupedColumnOfUsingThatItsSubqueryReads` failed without the fix. `readsARolledUpColumnOfUsingThatNamesTheOutputOfASubquery` is expected to fail.

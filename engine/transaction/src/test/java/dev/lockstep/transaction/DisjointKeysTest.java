@@ -46,8 +46,7 @@ class DisjointKeysTest extends WarehouseTestBase {
     for (String laterSql :
         List.of(
             "DELETE FROM %s WHERE id = 500",
-            "UPDATE %s SET n = 7 WHERE id = 500",
-            "INSERT INTO %s VALUES (1500, 'a', 7)")) {
+            "UPDATE %s SET n = 7 WHERE id = 500", "INSERT INTO %s VALUES (1500, 'a', 7)")) {
       BaseVersion base = createTables();
       warehouse.execute(laterSql.formatted("fleet.keyed"), laterSql.formatted("fleet.unkeyed"));
 

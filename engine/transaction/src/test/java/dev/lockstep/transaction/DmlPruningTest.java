@@ -1,17 +1,17 @@
 package dev.lockstep.transaction;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import dev.lockstep.common.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row that a statement has pruned is not in its read set, so adding one causes no conflict. */

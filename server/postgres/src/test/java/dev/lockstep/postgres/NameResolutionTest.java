@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Aliases that collide with columns and tables. The expected rows are those of PostgreSQL 15. */
 class NameResolutionTest extends EndpointTestBase {
@@ -103,6 +104,15 @@ class NameResolutionTest extends EndpointTestBase {
             query(
                 "SELECT (SELECT k + 1) FROM t JOIN (SELECT 2::bigint k) u USING (k) GROUP BY ROLLUP (k)"))
         .containsExactlyInAnyOrder("3", "null");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/subquery-of-grouped-using-column-is-refused.md",
+      withExceptions = SQLException.class)
+  void readsARolledUpColumnOfUsingThatNamesTheOutputOfASubquery() throws SQLException {
+    assertThat(query("SELECT (SELECT k) FROM t JOIN (SELECT 2 k) u USING (k) GROUP BY ROLLUP (k)"))
+        .containsExactlyInAnyOrder("2", "null");
   }
 
   @Test

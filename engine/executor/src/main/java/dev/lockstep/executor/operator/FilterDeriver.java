@@ -167,7 +167,8 @@ public final class FilterDeriver {
         new PlanExecution(fragment, tables, parameters, context, /* rewritesPlan= */ false)) {
       outputPredicate.ifPresent(execution.getRoot()::narrowRows);
       List<ScanOperator> scans = execution.getScanOperators();
-      boolean isEmpty = !scans.isEmpty() && hasJoin(fragment) && runUntilLargeScan(execution, scans);
+      boolean isEmpty =
+          !scans.isEmpty() && hasJoin(fragment) && runUntilLargeScan(execution, scans);
       for (ScanOperator scan : scans) {
         filtersByTableIndex.merge(
             scan.getTableIndex(),
@@ -178,7 +179,8 @@ public final class FilterDeriver {
   }
 
   private static boolean hasJoin(PlanNode node) {
-    return node instanceof PlanNode.Join || node.listInputs().stream().anyMatch(FilterDeriver::hasJoin);
+    return node instanceof PlanNode.Join
+        || node.listInputs().stream().anyMatch(FilterDeriver::hasJoin);
   }
 
   /** Returns whether the result proved to be empty. */

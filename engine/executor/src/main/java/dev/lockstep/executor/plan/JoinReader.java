@@ -21,6 +21,24 @@ final class JoinReader {
   private JoinReader() {}
 
   static PlanNode readJoin(JsonNode node, PlanNode left, PlanNode right) {
+    if (!node.path("type").asText().equals("LOGICAL_ANY_JOIN")) {
+      return applyProjectionMaps(node, readUnprojectedJoin(node, left, right));
+    }
+    // The condition of a join without keys numbers only the columns that its maps keep.
+    boolean returnsRight = !node.path("join_type").asText().matches("SEMI|ANTI");
+    return readUnprojectedJoin(
+        node,
+        projectInput(left, node.path("left_projection_map")),
+        returnsRight ? projectInput(right, node.path("right_projection_map")) : right);
+  }
+
+  private static PlanNode projectInput(PlanNode input, JsonNode indexes) {
+    return indexes.isEmpty()
+        ? input
+        : new PlanNode.Project(input, List.copyOf(selectColumns(input.listColumnRefs(), indexes)));
+  }
+
+  private static PlanNode.Join readUnprojectedJoin(JsonNode node, PlanNode left, PlanNode right) {
     PlanReader.checkAbsent(node, "duplicate_eliminated_columns", "predicate");
     String typeName =
         (node.path("type").asText().equals("LOGICAL_ASOF_JOIN") ? "ASOF_" : "")
@@ -82,7 +100,7 @@ final class JoinReader {
                           && call.name().equals("is_distinct"));
       checkSupported(conditions.isEmpty() || isExists, INEQUALITY_REASON);
     }
-    return applyProjectionMaps(node, PlanNode.Join.of(type, left, right, keys, conditions));
+    return PlanNode.Join.of(type, left, right, keys, conditions);
   }
 
   private static PlanNode applyProjectionMaps(JsonNode node, PlanNode.Join join) {

@@ -23,6 +23,7 @@ import dev.lockstep.query.rewrite.defect.EmptyAggregates;
 import dev.lockstep.query.rewrite.defect.ImpliedJoinKeys;
 import dev.lockstep.query.rewrite.defect.ListExtremes;
 import dev.lockstep.query.rewrite.defect.ListQuantifiers;
+import dev.lockstep.query.rewrite.defect.OrderedWindowArguments;
 import dev.lockstep.query.rewrite.defect.RandomFilters;
 import dev.lockstep.query.rewrite.defect.RangeJoins;
 import dev.lockstep.query.rewrite.defect.RepeatedWithClauses;
@@ -39,6 +40,7 @@ public final class Rewrites {
           // For each template.
           new RepeatedWithClauses(),
           new ListQuantifiers(),
+          new OrderedWindowArguments(),
           new EmptyAggregates(),
           new ApproximateQuantiles(),
           new StrftimeGuard(),

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that DuckDB or its driver, with default settings, answers wrongly. */
 final class DuckDbDefectsTest extends EngineTestBase {
@@ -60,6 +61,51 @@ final class DuckDbDefectsTest extends EngineTestBase {
     assertThat(query(sql)).isEqualTo("2.67,-0.1,0.13,55,56");
     engine = openEngine(config -> config.setExecutorMemoryBytes(0));
     assertThat(query(sql)).isEqualTo("2.67,-0.1,0.13,55,56");
+  }
+
+  /** The subquery adds a column to the first join, which the second one drops. */
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "SEMI JOIN", "ANTI JOIN"})
+  void joinsWithoutKeysAboveAnOuterJoinWithASubquery(String join) {
+    warehouse.createTable("f.t", "c INTEGER, e INTEGER");
+    warehouse.insert("f.t", row(0, 0), row(1, 2), row(2, 4), row(3, 1), row(4, 3));
+    String inner = "f.t a LEFT JOIN f.t b ON a.c = b.e AND a.c > @";
+    String condition = " ON b.c + 1 = x.c OR a.c > x.e + 3 ORDER BY ALL";
+
+    for (String sql :
+        List.of(
+            "FROM %s %s f.t x%s".formatted(inner, join, condition),
+            "FROM f.t x %s (%s)%s".formatted(join, inner, condition))) {
+      assertThat(query(sql.replace("@", "(SELECT min(c) FROM f.t)")))
+          .isNotEmpty()
+          .isEqualTo(query(sql.replace("@", "0")));
+    }
+  }
+
+  @Test
+  void refusesDistinctOverAnUnnestedStruct() {
+    String source = " FROM (SELECT {'a': 1, 'b': range} AS s, range AS n FROM range(2))";
+
+    assertFails(ErrorCode.INVALID_SQL, () -> query("SELECT DISTINCT unnest(s)" + source));
+    assertThat(query("SELECT DISTINCT * FROM (SELECT unnest(s)" + source + ") ORDER BY 2"))
+        .isEqualTo("1,0;1,1");
+    assertThat(query("SELECT DISTINCT s.*" + source + " ORDER BY 2")).isEqualTo("1,0;1,1");
+    assertThat(query("SELECT DISTINCT s.b" + source + " ORDER BY -n")).isEqualTo("1;0");
+  }
+
+  @Test
+  void refusesARankOverAFrameThatOmitsItsRow() {
+    String sql =
+        "SELECT rank(ORDER BY n) OVER (ORDER BY n ROWS BETWEEN 2 PRECEDING AND %s) FROM range(4) r(n)";
+
+    assertFails(ErrorCode.INVALID_SQL, () -> query(sql.formatted("2 PRECEDING")));
+    assertThat(query(sql.formatted("CURRENT ROW"))).isEqualTo("1;2;3;3");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/rare-duckdb-results-differ.md")
+  void readsANumericKeyOfAJsonObjectBySubscript() {
+    assertThat(query("SELECT ('{\"0\": 7}'::JSON)['0']")).isEqualTo("7");
   }
 
   @Test

@@ -53,6 +53,12 @@ final class RewriteNecessityTest extends EngineTestBase {
             "error.*list of ANY.*",
             "SELECT 2 = ANY([count(*)]) FROM range(2) HAVING max(range) = 1"),
         new Case(
+            "OrderedWindowArguments",
+            "0",
+            "error.*IGNORE NULLS.*",
+            IDS
+                + "SELECT count(n) FROM (SELECT id, lag(if(id % 2 = 0, id, NULL), 1, NULL ORDER BY id DESC IGNORE NULLS) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS n FROM t) WHERE id = 1"),
+        new Case(
             "EmptyAggregates",
             "null",
             "7",

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.dml;
 
-import dev.lockstep.format.filter.Filter;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static dev.lockstep.format.schema.Identifiers.quote;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
@@ -11,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.sql.name.Scan;

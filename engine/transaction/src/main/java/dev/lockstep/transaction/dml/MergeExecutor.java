@@ -80,8 +80,7 @@ final class MergeExecutor {
             + sourceTable.map("."::concat).orElse(" AS " + quote(merge.sourceAlias()));
     String sourceQualifier =
         sourceTable.filter(_ -> merge.hasDuplicateName()).orElse(quote(merge.sourceAlias()));
-    String target =
-        query.renderTarget(exposeTarget(merge, sourceColumns));
+    String target = query.renderTarget(exposeTarget(merge, sourceColumns));
     List<String> selects = new ArrayList<>();
     for (MatchKind kind : MatchKind.values()) {
       String tables =

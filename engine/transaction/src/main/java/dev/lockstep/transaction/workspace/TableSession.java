@@ -1,6 +1,5 @@
 package dev.lockstep.transaction.workspace;
 
-import org.jspecify.annotations.Nullable;
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The DuckDB session of one statement on one table. A <em>relation</em> is trusted SQL that can
@@ -207,7 +207,8 @@ public final class TableSession implements AutoCloseable {
 
   /** Records a read of at least the rows of {@link #bindEqualRows}. */
   public void recordEqualRows(String relation, List<Column> columns) {
-    new ValueLookup(table, relation, columns, Filter.all()).recordRead(session, workspace.getReads());
+    new ValueLookup(table, relation, columns, Filter.all())
+        .recordRead(session, workspace.getReads());
   }
 
   public String bindMatchingRows(RowPredicate predicate) {

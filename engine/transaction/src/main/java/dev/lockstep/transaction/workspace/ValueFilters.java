@@ -45,7 +45,8 @@ final class ValueFilters {
                     .formatted(listPhysicalNames(columns), relation, MAX_LISTED_VALUE_COUNT + 1))
             .readAllRows();
     if (rows.size() <= MAX_LISTED_VALUE_COUNT) {
-      return new Result(Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList()), true);
+      return new Result(
+          Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList()), true);
     }
     String extremes =
         joinColumns(

@@ -6,12 +6,12 @@ import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.sql.filter.FilterSql;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.lockstep.format.schema.ColumnType;
 
 /**
  * A read of the rows of {@code table} that satisfy {@code condition}, and equal a row of {@code
@@ -48,7 +48,8 @@ record ValueLookup(BoundTable table, String relation, List<Column> columns, Filt
             .formatted(
                 joinColumns(
                     columns,
-                    column -> "TRY_CAST(%s AS %s)".formatted(column.getPhysicalName(), column.type())));
+                    column ->
+                        "TRY_CAST(%s AS %s)".formatted(column.getPhysicalName(), column.type())));
     List<?> hashes =
         session
             .query(

@@ -25,6 +25,8 @@ public final class DefectivePlans implements Rewrite {
     for (JsonNode node : listNodes(statement.getPlans())) {
       if (getName(node).equals("LOGICAL_ASOF_JOIN")) {
         checkAsOfJoin(node);
+      } else if (node.path("distinct_type").asText().equals("DISTINCT")) {
+        checkDistinct(node);
       } else if (getName(node).equals("LOGICAL_PROJECTION")) {
         JsonNode input = node.at("/children/0");
         while (!input.isMissingNode() && !getName(input).matches("LOGICAL_(PROJECTION|AGGR.*)")) {
@@ -52,6 +54,21 @@ public final class DefectivePlans implements Rewrite {
         .anyMatch(key -> !SerializedPlans.listElementTypes(getType(key.path("left"))).isEmpty())) {
       throw createError(
           "only the first equality of an ASOF join can compare lists or structs; put it first, or compare their elements");
+    }
+  }
+
+  /** DISTINCT gets its keys before the unnest of a struct becomes one extraction for each field. */
+  private static void checkDistinct(JsonNode distinct) {
+    JsonNode columns = distinct.at("/children/0/expressions");
+    if (columns.size() > distinct.path("distinct_targets").size()
+        && columns
+            .valueStream()
+            .anyMatch(
+                column ->
+                    getName(column).startsWith("struct_extract")
+                        && !column.has("query_location"))) {
+      throw createError(
+          "SELECT DISTINCT cannot unnest a struct; write SELECT DISTINCT * FROM (SELECT unnest(...) ...)");
     }
   }
 
