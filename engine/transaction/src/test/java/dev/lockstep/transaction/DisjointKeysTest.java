@@ -14,7 +14,7 @@ class DisjointKeysTest extends WarehouseTestBase {
   private static final String SOURCE =
       "(SELECT 2 * range + %d AS id, 'a' AS part, 1 AS n FROM range(1000))";
 
-  private static final List<String> STATEMENTS =
+  static final List<String> STATEMENTS =
       List.of(
           "INSERT INTO fleet.keyed FROM %s ON CONFLICT DO NOTHING",
           "INSERT INTO fleet.keyed FROM %s ON CONFLICT DO UPDATE SET n = 1",
