@@ -29,11 +29,13 @@ public final class VectorDecoder {
 
   private final ValueConverter converter;
   private final long[] values;
+  private final int targetRowCount;
   private final BitSet nulls = new BitSet(0);
   private int[] indexBuffer = {};
   private int rowCount;
 
-  private VectorDecoder(ValueConverter converter, long[] values) {
+  private VectorDecoder(ValueConverter converter, long[] values, int targetRowCount) {
+    this.targetRowCount = targetRowCount;
     this.converter = converter;
     this.values = values;
   }
@@ -52,8 +54,21 @@ public final class VectorDecoder {
       long firstRow,
       long[] values)
       throws IOException {
+    return decodeRows(source, column, chunk, scale, firstRow, values, values.length);
+  }
+
+  /** Fills only the first {@code rowCount} of {@code values}. */
+  public static Result decodeRows(
+      ByteSource source,
+      ParquetColumn column,
+      ChunkLocation chunk,
+      int scale,
+      long firstRow,
+      long[] values,
+      int rowCount)
+      throws IOException {
     ValueConverter converter = new ValueConverter(column, scale);
-    VectorDecoder decoder = new VectorDecoder(converter, values);
+    VectorDecoder decoder = new VectorDecoder(converter, values, rowCount);
     PageReader pages = new PageReader(source, column, chunk, RowGroupLimits.TARGET_BYTES);
     LargePage dictionary = pages.openLargeDictionary();
     if (dictionary != null) {
@@ -61,7 +76,7 @@ public final class VectorDecoder {
     }
     long skipCount = firstRow;
     try (PagePermit permit = new PagePermit()) {
-      while (decoder.rowCount < values.length) {
+      while (decoder.rowCount < rowCount) {
         skipCount -= pages.skipDataPages(skipCount);
         Page page = pages.readPage(permit::acquireForPage);
         if (page.isDictionary()) {
@@ -81,7 +96,7 @@ public final class VectorDecoder {
   }
 
   private void decodePage(Page page, int skippedRowCount) {
-    int count = Math.min(page.valueCount() - skippedRowCount, values.length - rowCount);
+    int count = Math.min(page.valueCount() - skippedRowCount, targetRowCount - rowCount);
     int skippedValueCount = skippedRowCount;
     int valueCount = count;
     HybridDecoder levels = page.definitionLevels();
@@ -116,7 +131,7 @@ public final class VectorDecoder {
     HybridDecoder indexes = new HybridDecoder(page.values(), page.values().get());
     indexes.skipValues(skippedCount);
     if (indexBuffer.length == 0) {
-      indexBuffer = new int[Math.min(values.length, INDEX_BUFFER_SIZE)];
+      indexBuffer = new int[Math.min(targetRowCount, INDEX_BUFFER_SIZE)];
     }
     for (int start = 0; start < count; start += indexBuffer.length) {
       int length = Math.min(indexBuffer.length, count - start);

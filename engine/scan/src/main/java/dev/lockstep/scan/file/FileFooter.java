@@ -57,8 +57,12 @@ record FileFooter(
 
   static FileFooter read(FileStore store, ScanContext context, DataFile file) {
     FileLocation location = file.location();
-    byte[] bytes = store.readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
     try {
+      byte[] smallFooter = location.tail() == null ? store.findSmallFooter(location) : null;
+      if (smallFooter != null) {
+        return create(file, ParquetFooter.parse(smallFooter, location.length()), null);
+      }
+      byte[] bytes = store.readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
       if (location.tail() == null) {
         return create(file, ParquetFooter.read(bytes), null);
       }

@@ -6,9 +6,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.metadata.ChunkLocation;
+import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanCounters.Counter;
@@ -136,6 +138,17 @@ public final class FileStore {
         && Checksums.compute(content) == location.checksum()) {
       smallFiles.addFile(location, content);
     }
+  }
+
+  /** Returns the footer of a small file, or null if the file is not in memory. */
+  byte @Nullable [] findSmallFooter(FileLocation location) {
+    long suffixLength = Math.min(location.length(), ParquetTail.FOOTER_SUFFIX_BYTES);
+    byte[] suffix = smallFiles.copyRange(location, location.length() - suffixLength, suffixLength);
+    if (suffix == null) {
+      return null;
+    }
+    int length = ParquetFooter.getTailLength(suffix, location.length());
+    return smallFiles.copyRange(location, location.length() - length, length);
   }
 
   /** Returns a column chunk of a small file, or null if the file is not in memory. */

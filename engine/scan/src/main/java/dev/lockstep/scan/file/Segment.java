@@ -328,6 +328,26 @@ public final class Segment implements BoundsSource {
     }
   }
 
+  /**
+   * Decodes a column that the file has into the start of {@code target}, without packing or caching
+   * it. It may block.
+   */
+  public VectorDecoder.Result decodeValues(ScanContext context, ColumnRef column, long[] target) {
+    int index = source.findColumnIndex(column.id());
+    ChunkLocation chunk = rowGroup.chunks.get(index);
+    return new ChunkSource(context, source, index, chunk, fetchedChunks)
+        .decodeWith(
+            bytes ->
+                VectorDecoder.decodeRows(
+                    bytes,
+                    source.columns.get(index),
+                    chunk,
+                    column.scale(),
+                    firstRow,
+                    target,
+                    rowCount));
+  }
+
   private DecodedColumn createMissingColumn(int columnId) {
     if (columnId != ImportIds.COLUMN.id() || source.file.findImportUri().isEmpty()) {
       return NULL_COLUMN.get();

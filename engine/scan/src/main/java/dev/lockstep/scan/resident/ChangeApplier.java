@@ -12,6 +12,7 @@ import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.table.RawFileReader;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
@@ -99,28 +100,17 @@ final class ChangeApplier {
       List<Column> columns,
       int version,
       Consumer<Workspace> consumer) {
-    try (BatchSource source = new RawFileReader(context, store, columns, List.of(entry))) {
-      bufferRows(context, source, columns, version, consumer);
-    }
-  }
-
-  /** Passes all rows of {@code source} to {@code consumer}, in the input of a workspace. */
-  void bufferRows(
-      ScanContext context,
-      BatchSource source,
-      List<Column> columns,
-      int version,
-      Consumer<Workspace> consumer) {
-    // The first batch may have to wait for the store.
-    Batch batch = source.readBatch();
+    DataFile file = entry.content().findFile().orElseThrow();
+    int capacity = RowBuffer.computeCapacity(layout);
     try (Workspace workspace = Workspace.open()) {
-      while (batch != null) {
-        workspace.input.clearRows(layout);
-        for (; batch != null && !workspace.input.isFull(); batch = source.readBatch()) {
-          workspace.input.appendBatch(layout, columns, batch, version);
+      for (Segment segment : store.createPrivateHandle(file).loadSegments(context, List.of())) {
+        for (int start = 0; start < segment.getRowCount(); start += capacity) {
+          Segment slice =
+              segment.createSlice(start, Math.min(start + capacity, segment.getRowCount()));
+          workspace.input.decodeSegment(context, layout, columns, slice, version);
+          consumer.accept(workspace);
+          context.checkActive();
         }
-        consumer.accept(workspace);
-        context.checkActive();
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.resident;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,13 @@ final class Partition {
   /** Runs of the lower tiers are merged with their neighbors. */
   static final int FINAL_TIER = 2;
 
+  /** The tier of a run all of whose rows have ended. It is freed whole, and so never merged. */
+  static final int ENDED_TIER = 3;
+
   private static final int[] TIER_ROW_LIMITS = {24, 192};
   private static final int MAX_MERGED_RUN_BYTES = 64 << 10;
   private static final int MIN_SWEEP_RUN_COUNT = 8;
+  private static final int STRIDE = 3;
 
   /** An address has at most 48 bits, and the run's tier is above them. */
   private static final int TIER_SHIFT = 56;
@@ -28,8 +33,11 @@ final class Partition {
   /** Whether a row may have an end version. */
   boolean hasEndedRows;
 
-  /** For each run, its address and tier, and its greatest time. */
-  private long[] directory = new long[4];
+  /**
+   * For each run: its address and tier, its greatest time, and its end version if that is known
+   * here. Most runs are skipped by these, without a cache miss.
+   */
+  private long[] directory = new long[2 * STRIDE];
 
   private int runCount;
   private int sweepRunCount = MIN_SWEEP_RUN_COUNT;
@@ -43,16 +51,21 @@ final class Partition {
   }
 
   long getRun(int index) {
-    return directory[2 * index] & ((1L << TIER_SHIFT) - 1);
+    return directory[STRIDE * index] & ((1L << TIER_SHIFT) - 1);
   }
 
   int getTier(int index) {
-    return (int) (directory[2 * index] >>> TIER_SHIFT);
+    return (int) (directory[STRIDE * index] >>> TIER_SHIFT);
   }
 
   /** Returns {@link Long#MIN_VALUE} if the run has no time. */
   long getMaxTime(int index) {
-    return directory[2 * index + 1];
+    return directory[STRIDE * index + 1];
+  }
+
+  /** Returns at least the end version of a run. */
+  int getEndVersion(int index) {
+    return (int) directory[STRIDE * index + 2];
   }
 
   /** Returns whether the runs have doubled since {@link #recordSweep}. */
@@ -67,24 +80,51 @@ final class Partition {
   /** Replaces the runs from {@code start} to before {@code end}, whose references it gives up. */
   synchronized void replaceRuns(int start, int end, RunList runs, int timeColumn) {
     int newCount = runCount - (end - start) + runs.getSize();
-    if (2 * newCount > directory.length) {
-      directory = Arrays.copyOf(directory, 2 * (newCount + newCount / 2));
+    if (STRIDE * newCount > directory.length) {
+      directory = Arrays.copyOf(directory, STRIDE * (newCount + newCount / 2));
     }
     System.arraycopy(
-        directory, 2 * end, directory, 2 * (start + runs.getSize()), 2 * (runCount - end));
+        directory,
+        STRIDE * end,
+        directory,
+        STRIDE * (start + runs.getSize()),
+        STRIDE * (runCount - end));
     for (int i = 0; i < runs.getSize(); i++) {
       long run = runs.getRun(i);
-      directory[2 * (start + i)] = run | (long) computeTier(run) << TIER_SHIFT;
-      directory[2 * (start + i) + 1] =
+      directory[STRIDE * (start + i)] = run | (long) computeTier(run) << TIER_SHIFT;
+      directory[STRIDE * (start + i) + 1] =
           timeColumn == RowLayout.NONE ? Long.MIN_VALUE : Runs.getMaxCode(run, timeColumn);
+      directory[STRIDE * (start + i) + 2] = Runs.getEndVersion(run);
     }
     runCount = newCount;
-    if (directory.length > 8 * (runCount + MIN_SWEEP_RUN_COUNT)) {
-      directory = Arrays.copyOf(directory, 4 * runCount);
+  }
+
+  /** Notes that the last row of a run has ended. */
+  synchronized void recordEnd(int index) {
+    directory[STRIDE * index] = getRun(index) | (long) ENDED_TIER << TIER_SHIFT;
+    directory[STRIDE * index + 2] = Runs.getEndVersion(getRun(index));
+  }
+
+  /** Moves the runs whose indexes {@code isRemoved} accepts to {@code target}. */
+  synchronized void removeRuns(IntPredicate isRemoved, RunList target) {
+    int keptCount = 0;
+    for (int index = 0; index < runCount; index++) {
+      if (isRemoved.test(index)) {
+        target.addRun(getRun(index));
+      } else {
+        System.arraycopy(directory, STRIDE * index, directory, STRIDE * keptCount++, STRIDE);
+      }
+    }
+    runCount = keptCount;
+    if (directory.length > 4 * STRIDE * (runCount + MIN_SWEEP_RUN_COUNT)) {
+      directory = Arrays.copyOf(directory, 2 * STRIDE * runCount);
     }
   }
 
   private static int computeTier(long run) {
+    if (Runs.getEndVersion(run) != Runs.LIVE) {
+      return ENDED_TIER;
+    }
     int tier = Runs.getByteCount(run) > MAX_MERGED_RUN_BYTES ? FINAL_TIER : 0;
     while (tier < FINAL_TIER && Runs.getRowCount(run) >= TIER_ROW_LIMITS[tier]) {
       tier++;
@@ -93,12 +133,13 @@ final class Partition {
   }
 
   /**
-   * Passes each run that may have a row in {@code times} to {@code visitor}, which must retain it
-   * to use it later. Any thread may call it.
+   * Passes each run that may have a row in {@code times} at {@code version} to {@code visitor},
+   * which must retain it to use it later. Any thread may call it.
    */
-  synchronized void visitRuns(TimeRange times, int timeColumn, LongConsumer visitor) {
+  synchronized void visitRuns(int version, TimeRange times, int timeColumn, LongConsumer visitor) {
     for (int index = 0; index < runCount; index++) {
       if (getMaxTime(index) >= times.min()
+          && getEndVersion(index) > version
           && (times.max() == Long.MAX_VALUE
               || Runs.getMinCode(getRun(index), timeColumn) <= times.max())) {
         visitor.accept(getRun(index));

@@ -79,9 +79,11 @@ final class ResidentRows {
   }
 
   /** Visits the runs that may have rows in {@code times}, of all partitions if those are null. */
-  void visitRuns(int @Nullable [] partitionNumbers, TimeRange times, LongConsumer visitor) {
+  void visitRuns(
+      int version, int @Nullable [] partitionNumbers, TimeRange times, LongConsumer visitor) {
     visitPartitions(
-        partitionNumbers, partition -> partition.visitRuns(times, layout.getTimeColumn(), visitor));
+        partitionNumbers,
+        partition -> partition.visitRuns(version, times, layout.getTimeColumn(), visitor));
   }
 
   private void visitPartitions(int @Nullable [] numbers, Consumer<Partition> visitor) {
@@ -273,10 +275,14 @@ final class ResidentRows {
         partition -> {
           // The partition's lock is not held, so that a long delete delays no scan.
           for (int index = 0; index < partition.getRunCount(); index++) {
-            long run = partition.getRun(index);
-            if (partition.getMaxTime(index) >= times.min()) {
+            if (partition.getMaxTime(index) >= times.min()
+                && partition.getEndVersion(index) == Runs.LIVE) {
+              long run = partition.getRun(index);
               endRows(
                   partition, run, selector, selector.selectRows(run, version, compiled), version);
+              if (Runs.getLiveCount(run) == 0) {
+                partition.recordEnd(index);
+              }
             }
           }
         });
@@ -338,12 +344,10 @@ final class ResidentRows {
   void freeRows() {
     raiseOldestVersion(Runs.LIVE);
     RunList runs = new RunList();
-    RunList noRuns = new RunList();
     visitPartitions(
         null,
         partition -> {
-          partition.visitRuns(TimeRange.ALL, RowLayout.NONE, runs::addRun);
-          partition.replaceRuns(0, partition.getRunCount(), noRuns, RowLayout.NONE);
+          partition.removeRuns(_ -> true, runs);
           runs.releaseRuns(memory, 0);
           if (partition.keyIndex != null) {
             partition.keyIndex.freeSlots();

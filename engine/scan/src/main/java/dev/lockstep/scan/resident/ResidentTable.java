@@ -16,6 +16,7 @@ import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -93,15 +94,17 @@ final class ResidentTable {
 
   /** Call it before other threads have this table. {@code listener} runs after each buffer. */
   void loadRows(ScanContext context, BatchSource source, Runnable listener) {
-    applier.bufferRows(
-        context,
-        source,
-        getLayout().getColumns(),
-        0,
-        workspace -> {
-          rows.appendRows(workspace, 0, /* isConditional= */ false, recentTime.getCeiling());
-          listener.run();
-        });
+    try (Workspace workspace = Workspace.open()) {
+      for (Batch batch = source.readBatch(); batch != null; ) {
+        workspace.input.clearRows(getLayout());
+        for (; batch != null && !workspace.input.isFull(); batch = source.readBatch()) {
+          workspace.input.appendBatch(getLayout(), batch);
+        }
+        rows.appendRows(workspace, 0, /* isConditional= */ false, recentTime.getCeiling());
+        context.checkActive();
+        listener.run();
+      }
+    }
   }
 
   /** Returns the commits up to that of {@code table}, or empty if they exceed {@code limit}. */

@@ -3,13 +3,18 @@ package dev.lockstep.scan.resident;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.parquet.read.VectorDecoder;
+import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.column.DoubleColumn;
+import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,20 +96,83 @@ final class RowBuffer {
     return values.nulls;
   }
 
+  /** Returns how many rows of {@code layout} fill a buffer. */
+  static int computeCapacity(RowLayout layout) {
+    return Math.min(FULL_ROW_COUNT, FULL_VALUE_COUNT / layout.getColumnCount());
+  }
+
   /**
-   * Appends rows that begin at {@code version}. The first vectors of {@code batch} are {@code
-   * batchColumns}, which include the primary key. Other columns are undefined.
+   * Replaces the content with the rows of {@code segment}, which begin at {@code version}. It may
+   * block. {@code decodedColumns} include the primary key, and other columns are undefined.
    */
-  void appendBatch(RowLayout layout, List<Column> batchColumns, Batch batch, int version) {
+  void decodeSegment(
+      ScanContext context,
+      RowLayout layout,
+      List<Column> decodedColumns,
+      Segment segment,
+      int version) {
+    int count = segment.getRowCount();
+    clearRows(layout);
+    reserveRows(count);
+    for (Column tableColumn : decodedColumns) {
+      int column = layout.findColumn(tableColumn.id());
+      Values values = columns.get(column);
+      if (segment.hasColumn(tableColumn.id())) {
+        VectorDecoder.Result decoded =
+            segment.decodeValues(context, ColumnRef.of(tableColumn), values.codes);
+        decoded.nulls().stream().forEach(row -> getWritableNulls(values, count)[row] = true);
+        convertValues(decoded, layout.getKind(column), tableColumn.id(), count);
+      } else {
+        Arrays.fill(getWritableNulls(values, count), 0, count, true);
+      }
+    }
+    finishRows(layout, count, version);
+  }
+
+  private void convertValues(VectorDecoder.Result decoded, CodeKind kind, int columnId, int count) {
+    long[] codes = decoded.values();
+    List<Object> dictionary = decoded.dictionary();
+    BitSet nulls = decoded.nulls();
+    if (kind == CodeKind.FLOATING_POINT) {
+      for (int row = 0; row < count; row++) {
+        codes[row] = DoubleColumn.encode(Double.longBitsToDouble(codes[row]));
+      }
+    } else if (kind == CodeKind.BYTES && dictionary != null) {
+      int[] known = clearTranslation(dictionary.size());
+      for (int row = nulls.nextClearBit(0); row < count; row = nulls.nextClearBit(row + 1)) {
+        int index = (int) codes[row];
+        if (known[index] == UNKNOWN) {
+          known[index] = encodeObject(dictionary.get(index));
+        }
+        codes[row] = known[index];
+      }
+    } else if (kind == CodeKind.BYTES || dictionary != null) {
+      // A file chooses by itself whether to store decimals as wide ones.
+      for (int row = nulls.nextClearBit(0); row < count; row = nulls.nextClearBit(row + 1)) {
+        codes[row] =
+            dictionary == null
+                ? encodeObject(codes[row])
+                : narrowDecimal(dictionary.get((int) codes[row]), columnId);
+      }
+    }
+  }
+
+  private static long narrowDecimal(Object unscaled, int columnId) {
+    if (Vector.narrowInteger(unscaled) instanceof Long narrow) {
+      return narrow;
+    }
+    throw UnsuitableLayoutException.ofWideDecimal(columnId);
+  }
+
+  /** Appends rows of version 0. The vectors of {@code batch} are the columns of the layout. */
+  void appendBatch(RowLayout layout, Batch batch) {
     int count = batch.rowCount();
     reserveRows(count);
-    for (int index = 0; index < batchColumns.size(); index++) {
-      int columnId = batchColumns.get(index).id();
-      int column = layout.findColumn(columnId);
-      Vector vector = batch.getVector(index);
+    for (int column = 0; column < layout.getColumns().size(); column++) {
+      Vector vector = batch.getVector(column);
       long[] codes = getCodes(column);
       switch (layout.getKind(column)) {
-        case INTEGER -> copyIntegers(vector, count, columnId, codes);
+        case INTEGER -> copyIntegers(vector, count, layout.getColumnId(column), codes);
         case FLOATING_POINT -> encodeDoubles(vector.getDoubles(), count, codes);
         case BYTES -> encodeObjects(vector, count, codes);
       }
@@ -113,6 +181,11 @@ final class RowBuffer {
         System.arraycopy(vector.getNulls(), 0, nulls, rowCount, count);
       }
     }
+    finishRows(layout, count, 0);
+  }
+
+  /** Fills the hidden columns of the added rows, and counts them. */
+  private void finishRows(RowLayout layout, int count, int version) {
     Arrays.fill(getCodes(layout.getBeginVersionColumn()), rowCount, rowCount + count, version);
     if (layout.hasPrimaryKey()) {
       hashKeys(layout, rowCount + count);

@@ -39,37 +39,58 @@ final class RunCompactor {
     }
   }
 
-  /** Rewrites each sequence of runs that are below the floor, mostly ended, or small. */
+  /** Frees the runs that no scan can read, and rewrites those that are mostly ended, or small. */
   void sweepPartition(Partition partition) {
     boolean mayHaveEndedRows = partition.hasEndedRows || !hasOwnIndex(partition);
     partition.hasEndedRows = false;
-    for (int end = partition.getRunCount(); end > 0; ) {
-      int start = end;
-      long liveCount = 0;
-      boolean hasGarbage = false;
-      for (; start > 0 && liveCount < Runs.MAX_ROW_COUNT; start--) {
-        long run = partition.getRun(start - 1);
-        partition.hasEndedRows |= mayHaveEndedRows && Runs.getMinEndVersion(run) != Runs.LIVE;
-        if (partition.getMaxTime(start - 1) < floor) {
-          hasGarbage = true;
-        } else if (mayHaveEndedRows && isMostlyEnded(run)) {
-          hasGarbage = true;
-          liveCount += Runs.getLiveCount(run);
-        } else if (partition.getTier(start - 1) < Partition.FINAL_TIER) {
-          liveCount += mayHaveEndedRows ? Runs.getLiveCount(run) : 0;
-        } else {
-          break;
-        }
+    for (int index = 0; mayHaveEndedRows && index < partition.getRunCount(); index++) {
+      if (partition.getEndVersion(index) == Runs.LIVE
+          && Runs.getLiveCount(partition.getRun(index)) == 0) {
+        partition.recordEnd(index);
       }
-      if (hasGarbage) {
-        rewriteRuns(partition, start, end);
-      }
-      end = Math.min(start, end - 1);
+    }
+    RunList removed = workspace.oldRuns;
+    removed.clearRuns();
+    partition.removeRuns(
+        index ->
+            partition.getMaxTime(index) < floor || partition.getEndVersion(index) <= oldestVersion,
+        removed);
+    for (int index = 0; index < removed.getSize(); index++) {
+      removeKeys(partition, removed.getRun(index));
+    }
+    removed.releaseRuns(memory, 0);
+    if (mayHaveEndedRows) {
+      rewriteSparseRuns(partition);
     }
     if (partition.keyIndex != null) {
       partition.keyIndex.shrinkIfSparse();
     }
     partition.recordSweep();
+  }
+
+  /** Rewrites each sequence of small or mostly ended runs that has many, or any of the latter. */
+  private void rewriteSparseRuns(Partition partition) {
+    for (int end = partition.getRunCount(); end > 0; ) {
+      int start = end;
+      long liveCount = 0;
+      boolean hasGarbage = false;
+      for (; start > 0 && liveCount < Runs.MAX_ROW_COUNT; start--) {
+        int tier = partition.getTier(start - 1);
+        long run = partition.getRun(start - 1);
+        partition.hasEndedRows |=
+            tier == Partition.ENDED_TIER || Runs.getMinEndVersion(run) != Runs.LIVE;
+        if (tier != Partition.ENDED_TIER && isMostlyEnded(run)) {
+          hasGarbage = true;
+        } else if (tier >= Partition.FINAL_TIER) {
+          break;
+        }
+        liveCount += Runs.getLiveCount(run);
+      }
+      if (hasGarbage || end - start >= 2 * MERGED_RUN_COUNT) {
+        rewriteRuns(partition, start, end);
+      }
+      end = Math.min(start, end - 1);
+    }
   }
 
   private boolean hasOwnIndex(Partition partition) {
@@ -80,9 +101,6 @@ final class RunCompactor {
     int rowCount = Runs.getRowCount(run);
     if (Runs.getMinEndVersion(run) > oldestVersion || 2 * Runs.getLiveCount(run) > rowCount) {
       return false;
-    }
-    if (Runs.getEndVersion(run) <= oldestVersion) {
-      return true;
     }
     int endedCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -99,11 +117,7 @@ final class RunCompactor {
     for (int index = start; index < end; index++) {
       long run = partition.getRun(index);
       workspace.oldRuns.addRun(run);
-      if (partition.getMaxTime(index) < floor) {
-        removeKeys(partition, run);
-      } else if (Runs.getEndVersion(run) > oldestVersion) {
-        copyRetainedRows(run);
-      }
+      copyRetainedRows(run);
       if (buffer.isFull() || index == end - 1) {
         writeRuns(partition);
         buffer.clearRows(layout);
@@ -114,7 +128,10 @@ final class RunCompactor {
   }
 
   private void removeKeys(Partition partition, long run) {
-    for (int row = 0; partition.keyIndex != null && row < Runs.getRowCount(run); row++) {
+    if (partition.keyIndex == null || Runs.getLiveCount(run) == 0) {
+      return;
+    }
+    for (int row = 0; row < Runs.getRowCount(run); row++) {
       if (Runs.getEndVersion(run, row) == Runs.LIVE) {
         partition.keyIndex.removeRow(layout, run, row);
       }

@@ -22,6 +22,7 @@ record RunRange(int version, int @Nullable [] partitions, TimeRange times) {
   void visitRuns(ResidentRows rows, LongConsumer visitor) {
     int beginColumn = rows.getLayout().getBeginVersionColumn();
     rows.visitRuns(
+        version,
         partitions,
         times,
         run -> {

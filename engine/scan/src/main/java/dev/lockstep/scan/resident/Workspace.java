@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 
 /** The buffers of a thread that changes resident rows. They are reused to spare the collector. */
 final class Workspace implements AutoCloseable {
+  private static final int MAX_REUSED_ENTRY_BYTES = 8 << 20;
   private static final BlockingQueue<Workspace> IDLE_WORKSPACES =
       new ArrayBlockingQueue<>(Math.min(8, Runtime.getRuntime().availableProcessors()));
 
@@ -45,6 +46,8 @@ final class Workspace implements AutoCloseable {
 
   @Override
   public void close() {
-    var _ = IDLE_WORKSPACES.offer(this);
+    if (input.getEntries().getBytes().length <= MAX_REUSED_ENTRY_BYTES) {
+      var _ = IDLE_WORKSPACES.offer(this);
+    }
   }
 }
