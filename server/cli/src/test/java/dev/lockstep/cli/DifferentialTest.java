@@ -21,30 +21,36 @@ final class DifferentialTest {
 
   @Test
   void clusterAgreesWithDuckDb(@TempDir Path directory) throws Exception {
-    DifferentialRun run =
-        new DifferentialRun(1, SEED_COUNT, Duration.ofHours(1), SEED_COUNT, Duration.ZERO);
-    Queue<String> reproductions = new ConcurrentLinkedQueue<>();
-    LocalCluster cluster =
-        LocalCluster.start(
-            directory,
-            ClusterOptions.DEFAULTS
-                .withProcessCounts(1, 1, 1)
-                .withNodeOptions(Map.of("disable", "warm_up")));
-    DifferentialRun.Summary summary;
-    try {
-      summary = run.runSeeds(directory, reproductions::add);
-    } finally {
-      cluster.stopAll();
-    }
+    Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 1, SEED_COUNT, Map.of());
 
-    Multiset<Counter> counters = summary.counters();
-    assertThat(reproductions).isEmpty();
-    assertThat(summary.listExceededCounters()).isEmpty();
-    assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
+assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);
     assertThat(
             counters.count(Counter.SHARED_ERRORS) + counters.count(Counter.ORDER_DEPENDENT_ERRORS))
         .isLessThan(counters.count(Counter.EQUAL_RESULTS) / 5);
   }
+
+/** Every compacted file is then large enough for a vector. Seed 8 would have a large table. */
+@Test
+void clusterWithDeletionVectorsAgreesWithDuckDb(@TempDir Path directory) throws Exception {
+ Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 1, /* seedCount= */ 4, Map.of("compacted-file-size", "8KiB"));
+
+ assertThat(counters.count(Counter.DELETION_VECTORS)).isPositive();
+}
+
+private static Multiset<Counter> runSeeds(Path directory, long firstSeed, int seedCount, Map<String, String> nodeOptions) throws Exception {
+ DifferentialRun run = new DifferentialRun(firstSeed, seedCount, Duration.ofHours(1), seedCount, Duration.ZERO);
+ Queue<String> reproductions = new ConcurrentLinkedQueue<>();
+ LocalCluster cluster = LocalCluster.start(directory, ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1).withNodeOptions(Map.of("disable", "warm_up")).withNodeOptions(nodeOptions));
+ DifferentialRun.Summary summary;
+ try {
+  summary = run.runSeeds(directory, reproductions::add);
+ } finally {
+  cluster.stopAll();
+ }
+ assertThat(reproductions).isEmpty();
+ assertThat(summary.listExceededCounters()).isEmpty();
+ return summary.counters();
+}
 }

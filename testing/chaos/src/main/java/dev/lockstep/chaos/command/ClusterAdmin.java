@@ -184,7 +184,11 @@ final class ClusterAdmin implements AutoCloseable {
     return count;
   }
 
-  long readMetric(URI node, String name) throws IOException, InterruptedException {
+  List<URI> listNodeUrls() {
+return cluster.getNodeUrls();
+}
+
+long readMetric(URI node, String name) throws IOException, InterruptedException {
     String prefix = name + " ";
     String metrics =
         sendRequest(

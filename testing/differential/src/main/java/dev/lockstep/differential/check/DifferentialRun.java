@@ -92,8 +92,8 @@ public record DifferentialRun(
             return null;
           };
       for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
-        future.get();
-      }
+        future.get(); }
+counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.sumMetric("lockstep_deletion_vectors_total")));
     }
     return new Summary(failedSeeds.stream().sorted().toList(), counters);
   }

@@ -65,8 +65,20 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
+  /** Returns the sum of the metric {@code name} over all nodes. */
+public long sumMetric(String name) throws IOException, InterruptedException {
+ long sum = 0;
+ for (URI nodeUrl : nodeUrls) {
+  HttpRequest request = HttpRequest.newBuilder(nodeUrl.resolve("/metrics")).timeout(REQUEST_TIMEOUT).header("Authorization", "Bearer " + token).build();
+  sum += http.send(request, HttpResponse.BodyHandlers.ofLines()).body()
+    .filter(line -> line.startsWith(name + " "))
+    .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+    .sum();
+ }
+ return sum;
+}
+
+@Override public void close() {
     http.shutdownNow();
   }
 }
