@@ -162,7 +162,7 @@ final class DeletionVectorModelTest {
   private Operation generateWrite() {
     Condition condition = generateCondition();
     return switch (random.nextInt(12)) {
-      case 0 -> generateRows(random.nextInt(1, 1_500), /* replacesRows= */ random.nextBoolean());
+      case 0 -> generateRows(random.nextInt(1, 2_500), /* replacesRows= */ random.nextBoolean());
       case 1, 2 -> generateRows(random.nextInt(1, 30), /* replacesRows= */ true);
       case 3 -> {
         int remainder = random.nextInt(499);

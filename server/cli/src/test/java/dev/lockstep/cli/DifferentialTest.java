@@ -31,10 +31,10 @@ assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
         .isLessThan(counters.count(Counter.EQUAL_RESULTS) / 5);
   }
 
-/** Every compacted file is then large enough for a vector. Seed 8 would have a large table. */
+/** Seed 8 has a large table, which these nodes divide into many sealed files. */
 @Test
 void clusterWithDeletionVectorsAgreesWithDuckDb(@TempDir Path directory) throws Exception {
- Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 1, /* seedCount= */ 4, Map.of("compacted-file-size", "8KiB"));
+ Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 8, /* seedCount= */ 1, Map.of("compacted-file-size", "256KiB"));
 
  assertThat(counters.count(Counter.DELETION_VECTORS)).isPositive();
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.maintenance.MaintenanceDuties;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -41,7 +42,8 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** When compaction stores a deletion vector, and when it rewrites the file after all. */
 final class DeletionVectorTest {
-  private static final int FILE_COUNT = 3;
+  private static final int MAX_OUTPUT_BYTES = 1 << 20;
+private static final int FILE_COUNT = 3;
   private static final int ROWS_PER_FILE = 50_000;
   private static final int ROW_COUNT = FILE_COUNT * ROWS_PER_FILE;
   private static final int CUSTOMER_COUNT = 25_000;
@@ -55,7 +57,7 @@ final class DeletionVectorTest {
   private TableName events = new TableName("fleet", "events");
 
   DeletionVectorTest(@TempDir Path directory) {
-    warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 1 << 20);
+    warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
   }
 
   @AfterEach
@@ -90,7 +92,22 @@ final class DeletionVectorTest {
   }
 
   @Test
-  void countsRowsWithoutReadingAFile() {
+void resolvesReplacedKeysSoThatScansCompareNone() {
+ loadHistory(/* keyed= */ true);
+ 
+ warehouse.writeRows(events, LongStream.range(0, 10_000).mapToObj(index -> createRow(index * 15, -1L, "")).toList());
+ warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 5);
+
+ assertThat(listFiles()).anyMatch(DataFile::hasDeletionVector);
+ assertThat(readRowsCold()).hasSize(ROW_COUNT).filteredOn(row -> row.get(1).equals(-1L)).hasSize(10_000);
+ try (QueryEngine engine = warehouse.createColdEngine()) {
+  QueryResult result = engine.execute(QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL), "SELECT count(*) FROM fleet.events", List.of());
+  assertThat(result.readAllRows()).containsExactly(List.of((long) ROW_COUNT));
+  assertThat(result.getStats().fetchedBytes()).isZero();
+ }
+}
+
+@Test void countsRowsWithoutReadingAFile() {
     loadHistory(/* keyed= */ false);
     deleteCustomers(10);
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
@@ -165,7 +182,7 @@ final class DeletionVectorTest {
 
   /** The paused step's output would lack a delete that no entry records any more. */
   @Test
-  void refusesARewriteThatAVectorHasOvertaken() {
+  void refusesARewriteThatAVectorHasOvertaken(@TempDir Path directory) {
     loadHistory(/* keyed= */ false);
     warehouse.deleteRows(events, "customer = 7");
     Snapshot oldSnapshot = warehouse.getLatest();
@@ -174,7 +191,8 @@ final class DeletionVectorTest {
     List<FileEntry> entries = listEntries();
 
     shiftWallClocks(Duration.ofDays(3));
-    assertThat(warehouse.compact(oldSnapshot, ALL_AGED)).isTrue();
+    DatasetCompactor otherNode = new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics, MAX_OUTPUT_BYTES);
+assertThat(otherNode.compactLargeFiles(oldSnapshot, oldSnapshot.getTable(events), ALL_AGED, () -> {})).isTrue();
 
     assertThat(listEntries()).isEqualTo(entries);
     assertThat(readRowsCold()).hasSize(ROW_COUNT - 2 * ROWS_PER_CUSTOMER);

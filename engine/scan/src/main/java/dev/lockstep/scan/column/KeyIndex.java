@@ -7,9 +7,9 @@ import java.util.List;
 /** A hash index of the rows of one segment by some of its columns. NULL equals NULL. Immutable. */
 public final class KeyIndex {
   public static final int NO_ROW = -1;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  
 
-  private final DecodedColumn[] columns;
+  private final HashedKeys keys;
   private final int[] hashes;
 
   /** Open addressing: the first row of each distinct key. */
@@ -19,14 +19,9 @@ public final class KeyIndex {
   private final int[] nextRows;
 
   public KeyIndex(List<DecodedColumn> keyColumns, int rowCount) {
-    columns = keyColumns.toArray(DecodedColumn[]::new);
-    hashes = new int[rowCount];
-    for (DecodedColumn column : columns) {
-      for (int row = 0; row < hashes.length; row++) {
-        hashes[row] = extendHash(hashes[row], column, row);
-      }
-    }
-    firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
+    keys = new HashedKeys(keyColumns, rowCount);
+hashes = keys.hashes;
+firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
     int[] duplicates = {};
     for (int row = 0; row < hashes.length; row++) {
       int bucket = findBucket(this, row);
@@ -39,13 +34,11 @@ public final class KeyIndex {
     nextRows = duplicates;
   }
 
-  private static int extendHash(int previousHash, DecodedColumn column, int row) {
-    long value = column.codes.isNull(row) ? 1 : column.hashKey(row);
-    long hash = (previousHash * HASH_MULTIPLIER + value) * HASH_MULTIPLIER;
-    return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
-  }
+  public HashedKeys getKeys() {
+return keys;
+}
 
-  private static int[] createRowArray(int length) {
+private static int[] createRowArray(int length) {
     int[] rows = new int[length];
     Arrays.fill(rows, NO_ROW);
     return rows;
@@ -53,14 +46,14 @@ public final class KeyIndex {
 
   /** Returns the bucket that has the key of a row of {@code source}, or else an empty one. */
   private int findBucket(KeyIndex source, int sourceRow) {
-    return findBucket(source.columns, sourceRow, source.hashes[sourceRow]);
+    return findBucket(source.keys.columns, sourceRow, source.hashes[sourceRow]);
   }
 
   private int findBucket(DecodedColumn[] source, int sourceRow, int hash) {
     int mask = firstRows.length - 1;
     for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
       int row = firstRows[bucket];
-      if (row == NO_ROW || (hashes[row] == hash && hasEqualKey(row, source, sourceRow))) {
+      if (row == NO_ROW || (hashes[row] == hash && keys.hasEqualKey(row, source, sourceRow))) {
         return bucket;
       }
     }
@@ -75,30 +68,9 @@ public final class KeyIndex {
   public int findRow(DecodedColumn[] source, int sourceRow) {
     int hash = 0;
     for (DecodedColumn column : source) {
-      hash = extendHash(hash, column, sourceRow);
+      hash = HashedKeys.extendHash(hash, column, sourceRow);
     }
     return firstRows[findBucket(source, sourceRow, hash)];
-  }
-
-  int getRowCount() {
-    return hashes.length;
-  }
-
-  int getHash(int row) {
-    return hashes[row];
-  }
-
-  boolean hasEqualKey(int row, KeyIndex other, int otherRow) {
-    return hasEqualKey(row, other.columns, otherRow);
-  }
-
-  private boolean hasEqualKey(int row, DecodedColumn[] otherColumns, int otherRow) {
-    for (int i = 0; i < columns.length; i++) {
-      if (!columns[i].hasEqualKey(row, otherColumns[i], otherRow)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /**
@@ -108,7 +80,9 @@ public final class KeyIndex {
    */
   public void addMatchingRows(KeyIndex other, RowSet ignoredRows, RowSet.Builder rows) {
     boolean bothHaveDuplicates = nextRows.length > 0 && other.nextRows.length > 0;
-    if (bothHaveDuplicates || hashes.length - rows.getRowCount() < other.hashes.length) {
+    boolean testsRange = keys.hasIntegerRange() && other.keys.hasIntegerRange();
+long probeCount = testsRange ? keys.estimateRowsInRange(other.keys) : other.hashes.length;
+if (bothHaveDuplicates || hashes.length - rows.getRowCount() < probeCount) {
       for (int row = 0; row < hashes.length; row++) {
         int otherRow = rows.contains(row) ? NO_ROW : other.findRow(this, row);
         if (otherRow != NO_ROW && !ignoredRows.contains(otherRow)) {
@@ -118,7 +92,11 @@ public final class KeyIndex {
       return;
     }
     for (int otherRow = 0; otherRow < other.hashes.length; otherRow++) {
-      int row = ignoredRows.contains(otherRow) ? NO_ROW : findRow(other, otherRow);
+      // Sealed files divide a table by key, so most of the random keys of a commit are outside each.
+if ((testsRange && !keys.isInRange(other.keys, otherRow)) || ignoredRows.contains(otherRow)) {
+continue;
+}
+int row = findRow(other, otherRow);
       for (; row != NO_ROW; row = nextRows.length == 0 ? NO_ROW : nextRows[row]) {
         rows.addRow(row);
       }
@@ -127,10 +105,6 @@ public final class KeyIndex {
 
   /** Includes the columns, which the index keeps in memory. */
   public long getByteCount() {
-    long byteCount = (long) Integer.BYTES * (hashes.length + firstRows.length + nextRows.length);
-    for (DecodedColumn column : columns) {
-      byteCount += column.getByteCount();
-    }
-    return byteCount;
+    return keys.getByteCount() + (long) Integer.BYTES * (firstRows.length + nextRows.length);
   }
 }

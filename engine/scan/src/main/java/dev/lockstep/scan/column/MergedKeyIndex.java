@@ -5,11 +5,11 @@ import dev.lockstep.format.table.MergeRule;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The highest sequence of each key among several {@link KeyIndex}es. Not thread-safe. */
+/** The highest sequence of each key among several segments. Not thread-safe. */
 public final class MergedKeyIndex {
   private static final int BYTES_PER_BUCKET = 3 * Integer.BYTES;
 
-  private record Source(KeyIndex index, long sequence) {}
+  private record Source(HashedKeys keys, long sequence) {}
 
   private final List<Source> sources = new ArrayList<>();
   private long sourceBytes;
@@ -20,17 +20,17 @@ public final class MergedKeyIndex {
   private int[] rows = new int[1];
   private int[] hashes = new int[1];
 
-  public void addIndex(KeyIndex index, RowSet ignoredRows, long sequence) {
-    sources.add(new Source(index, sequence));
-    sourceBytes += index.getByteCount();
-    if (countBucketsWith(index) > rows.length) {
-      resizeTable(countBucketsWith(index));
+  public void addKeys(HashedKeys keys, RowSet ignoredRows, long sequence) {
+    sources.add(new Source(keys, sequence));
+    sourceBytes += keys.getByteCount();
+    if (countBucketsWith(keys) > rows.length) {
+      resizeTable(countBucketsWith(keys));
     }
-    for (int row = 0; row < index.getRowCount(); row++) {
+    for (int row = 0; row < keys.hashes.length; row++) {
       if (ignoredRows.contains(row)) {
         continue;
       }
-      int bucket = findBucket(index, row);
+      int bucket = findBucket(keys, row);
       if (sourceNumbers[bucket] == 0) {
         keyCount++;
       } else if (!MergeRule.supersedes(sequence, getSource(bucket).sequence)) {
@@ -38,13 +38,13 @@ public final class MergedKeyIndex {
       }
       sourceNumbers[bucket] = sources.size();
       rows[bucket] = row;
-      hashes[bucket] = index.getHash(row);
+      hashes[bucket] = keys.hashes[row];
     }
   }
 
   /** Adds the rows of {@code target} whose keys have a sequence above {@code sequence}. */
-  public void addReplacedRows(KeyIndex target, long sequence, RowSet.Builder replaced) {
-    for (int row = 0; row < target.getRowCount(); row++) {
+  public void addReplacedRows(HashedKeys target, long sequence, RowSet.Builder replaced) {
+    for (int row = 0; row < target.hashes.length; row++) {
       if (!replaced.contains(row)) {
         int bucket = findBucket(target, row);
         if (sourceNumbers[bucket] != 0
@@ -55,13 +55,13 @@ public final class MergedKeyIndex {
     }
   }
 
-  /** Returns the size after {@link #addIndex}, with the indexes, which this one keeps in memory. */
-  public long computeByteCountWith(KeyIndex index) {
-    return sourceBytes + index.getByteCount() + (long) BYTES_PER_BUCKET * countBucketsWith(index);
+  /** Returns the size after {@link #addKeys}, with the keys, which this index keeps in memory. */
+  public long computeByteCountWith(HashedKeys keys) {
+    return sourceBytes + keys.getByteCount() + (long) BYTES_PER_BUCKET * countBucketsWith(keys);
   }
 
-  private int countBucketsWith(KeyIndex index) {
-    int maxKeyCount = keyCount + index.getRowCount();
+  private int countBucketsWith(HashedKeys keys) {
+    int maxKeyCount = keyCount + keys.hashes.length;
     return Math.max(rows.length, IntMath.ceilingPowerOfTwo(maxKeyCount + maxKeyCount / 2 + 1));
   }
 
@@ -69,13 +69,13 @@ public final class MergedKeyIndex {
     return sources.get(sourceNumbers[bucket] - 1);
   }
 
-  private int findBucket(KeyIndex index, int row) {
-    int hash = index.getHash(row);
+  private int findBucket(HashedKeys keys, int row) {
+    int hash = keys.hashes[row];
     int mask = rows.length - 1;
     for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
       if (sourceNumbers[bucket] == 0
           || (hashes[bucket] == hash
-              && getSource(bucket).index.hasEqualKey(rows[bucket], index, row))) {
+              && getSource(bucket).keys.hasEqualKey(rows[bucket], keys.columns, row))) {
         return bucket;
       }
     }

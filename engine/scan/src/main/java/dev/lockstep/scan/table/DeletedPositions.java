@@ -54,7 +54,8 @@ public final class DeletedPositions {
             files.stream()
                 .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
                 .toList());
-    List<RoaringBitmap> positionsByFile = new ArrayList<>();
+    deletions.resolveKeysTogether(files);
+List<RoaringBitmap> positionsByFile = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
     for (ScanEntry file : files) {
       positionsByFile.add(new RoaringBitmap());
@@ -79,9 +80,7 @@ public final class DeletedPositions {
         change.getDeleteFilter().collectColumns(target.segment, columns);
       } else if (view.getPrimaryKey().isEmpty()) {
         change.getFile().columnIds().forEach(id -> columns.add(new ColumnRef(id, /* scale= */ 0)));
-      } else {
-        columns.addAll(view.getPrimaryKey());
-      }
+      } else if (deletions.findReplacedPositions(target.entry) == null) { columns.addAll(view.getPrimaryKey()); }
     }
     return target.segment.listRequiredRanges(List.copyOf(columns));
   }
@@ -92,7 +91,6 @@ public final class DeletedPositions {
     Segment pinned = target.segment.createPinnedView(Map.of());
     RowSet rows = deletions.findDeletedRows(target.entry, pinned, /* filter= */ null);
     pinned.releaseKeyIndexes();
-    int firstPosition = Math.toIntExact(pinned.getFirstPosition());
-    rows.toBitSet().stream().forEach(row -> target.positions.add(firstPosition + row));
+    StoredVectors.addPositions(rows, pinned, target.positions);
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.scan.table;
 
+import org.roaringbitmap.RoaringBitmap;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -41,7 +44,10 @@ public final class DeletionVectors {
    */
   private static final long MAX_EAGER_CHANGE_ROWS = 500_000;
 
-  private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
+  /** With fewer rows in the newer files, the cached key indexes of their segments are as fast. */
+private static final long MIN_SHARED_CHANGE_ROWS = 4_096;
+
+private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
   private static final int MAX_CONCURRENT_LOADS = 32;
 
   /** Testing this many pairs of a row and a change is cheap enough to repeat in every scan. */
@@ -61,6 +67,7 @@ public final class DeletionVectors {
   private final @Nullable RejectedRows rejectedRows;
   private final MergedPredicates predicates = new MergedPredicates();
   private volatile @Nullable Relevance relevance;
+private volatile Supplier<Map<Long, RoaringBitmap>> replacedPositions = Map::of;
 
   /** Counts against the cache, which may evict it during the scan. */
   private final CacheSlot<NewestKeys> newestKeysSlot;
@@ -72,7 +79,24 @@ public final class DeletionVectors {
     this.newestKeysSlot = new CacheSlot<>(view.getStore().getMemoryBudget());
   }
 
-  /** Frees what only further calls on this instance could use. */
+  /** Has the first comparison of keys cover all {@code files}, which are about to be read whole. */
+void resolveKeysTogether(List<ScanEntry> files) {
+ if (!view.getPrimaryKey().isEmpty()) {
+  replacedPositions = Suppliers.memoize(() -> ReplacedRows.findPositions(context, view, this, files, MIN_SHARED_CHANGE_ROWS));
+ }
+}
+
+/** Shares the result of {@link #resolveKeysTogether} with another pass over the same view. */
+void shareResolvedKeys(DeletionVectors other) {
+ other.replacedPositions = replacedPositions;
+}
+
+/** Returns null unless {@link #resolveKeysTogether} covers {@code entry}. It may block. */
+@Nullable RoaringBitmap findReplacedPositions(ScanEntry entry) {
+ return replacedPositions.get().get(entry.getEntry().id());
+}
+
+/** Frees what only further calls on this instance could use. */
   public void releaseMemory() {
     newestKeysSlot.clear();
   }
@@ -271,7 +295,7 @@ public final class DeletionVectors {
   }
 
   /** Returns the rows that are deleted whatever follows {@code entry}, and replace nothing. */
-  private RowSet findIgnoredRows(ScanEntry entry, Segment segment) {
+  RowSet findIgnoredRows(ScanEntry entry, Segment segment) {
     return rejectedRows == null
         ? findStoredRows(entry, segment)
         : rejectedRows.findRows(entry, segment);
@@ -392,7 +416,12 @@ public final class DeletionVectors {
     if (!predicateDeletes.isEmpty()) {
       predicates.applyPredicates(context, segment, predicateDeletes, deleted);
     }
-    applyFiles(entry, segment, fileChanges, filter, deleted);
+    RoaringBitmap replaced = fileChanges.isEmpty() ? null : findReplacedPositions(entry);
+ if (replaced != null) {
+  deleted.addRows(StoredVectors.selectRows(replaced, segment));
+  fileChanges.removeIf(change -> !change.equals(entry));
+ }
+ applyFiles(entry, segment, fileChanges, filter, deleted);
     return deleted.build();
   }
 
@@ -431,8 +460,7 @@ public final class DeletionVectors {
     }
     if (newestKeys != null && hasMergedChange) {
       newestKeys.addReplacedRows(
-          segment.loadKeyIndex(context, view.getPrimaryKey()),
-          entry.getEntry().sequence(),
+          segment.loadKeyIndex(context, view.getPrimaryKey()).getKeys(), entry.getEntry().sequence(),
           deleted);
     }
   }
@@ -464,7 +492,7 @@ public final class DeletionVectors {
                     new SegmentSplit(change.entry(), change.segment()),
                     findIgnoredRows(change.entry(), change.segment()),
                     Math.min(liveRowCount, change.segment().getRowCount()),
-                    () -> change.segment().loadKeyIndex(context, change.key())));
+                    () -> change.segment().loadKeyIndex(context, change.key()).getKeys()));
     if (hasRemoved) {
       newestKeysSlot.set(newestKeys, newestKeys.getByteCount());
     }

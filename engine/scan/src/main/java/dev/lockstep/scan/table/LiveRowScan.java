@@ -98,6 +98,9 @@ public final class LiveRowScan implements Scan {
 
   public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
     this(context, view, request, new AtomicReference<@Nullable Filter>(request.filter()));
+ if (request.entries() != null && request.filter().isAll() && view.findExclusion() == null) {
+  deletions.resolveKeysTogether(root.entries());
+ }
   }
 
   private LiveRowScan(
@@ -376,7 +379,8 @@ public final class LiveRowScan implements Scan {
             passRequest,
             entries == null ? root : selectRoot(view, passRequest),
             uncountedFilter);
-    pass.queue.narrowFilter(queue.getFilter());
+    deletions.shareResolvedKeys(pass.deletions);
+pass.queue.narrowFilter(queue.getFilter());
     if (isReadInFull) {
       pass.expectFullRead();
     }

@@ -1,7 +1,7 @@
 package dev.lockstep.scan.table;
 
 import com.google.common.util.concurrent.AtomicLongMap;
-import dev.lockstep.scan.column.KeyIndex;
+import dev.lockstep.scan.column.HashedKeys;
 import dev.lockstep.scan.column.MergedKeyIndex;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.table.ReadOrder.SegmentKey;
@@ -37,7 +37,7 @@ final class NewestKeys {
    * by itself, with {@code lookupCount} lookups.
    */
   boolean tryMergeSegment(
-      SegmentSplit change, RowSet rejectedRows, long lookupCount, Supplier<KeyIndex> keyLoader) {
+      SegmentSplit change, RowSet rejectedRows, long lookupCount, Supplier<HashedKeys> keyLoader) {
     SegmentKey key = SegmentKey.of(change);
     if (mergedSegments.contains(key)) {
       return true;
@@ -47,7 +47,7 @@ final class NewestKeys {
             < LOOKUPS_PER_MERGED_ROW * change.getRowCount()) {
       return false;
     }
-    KeyIndex keys = keyLoader.get();
+    HashedKeys keys = keyLoader.get();
     lock.writeLock().lock();
     try {
       if (!mergedSegments.contains(key)) {
@@ -56,7 +56,7 @@ final class NewestKeys {
           isFull = true;
           return false;
         }
-        index.addIndex(keys, rejectedRows, change.entry().getEntry().sequence());
+        index.addKeys(keys, rejectedRows, change.entry().getEntry().sequence());
         byteCount = newByteCount;
         mergedSegments.add(key);
       }
@@ -66,7 +66,7 @@ final class NewestKeys {
     }
   }
 
-  void addReplacedRows(KeyIndex target, long sequence, RowSet.Builder replaced) {
+  void addReplacedRows(HashedKeys target, long sequence, RowSet.Builder replaced) {
     lock.readLock().lock();
     try {
       index.addReplacedRows(target, sequence, replaced);

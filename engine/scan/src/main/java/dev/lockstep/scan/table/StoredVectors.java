@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import org.roaringbitmap.ImmutableBitmapDataProvider;
+import org.roaringbitmap.RoaringBitmap;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanContext;
@@ -62,7 +64,12 @@ final class StoredVectors {
     return positions;
   }
 
-  private static RowSet selectRows(ImmutableRoaringBitmap positions, Segment segment) {
+  static void addPositions(RowSet rows, Segment segment, RoaringBitmap positions) {
+ int firstPosition = Math.toIntExact(segment.getFirstPosition());
+ rows.toBitSet().stream().forEach(row -> positions.add(firstPosition + row));
+}
+
+static RowSet selectRows(ImmutableBitmapDataProvider positions, Segment segment) {
     int firstPosition = Math.toIntExact(segment.getFirstPosition());
     RowSet.Builder rows = new RowSet.Builder(RowSet.EMPTY, segment.getRowCount());
     PeekableIntIterator iterator = positions.getIntIterator();
