@@ -105,7 +105,7 @@ Optional<CompactionPlan> findUpsertPlan(Predicate<FileEntry> isAvailable) {
  Filter keys = KeyLevels.createKeyFilter(schema, upserts);
  return createPlan(table.listEntries(
     summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
-    file -> !file.isDelete() && FileWeights.getFile(file).level() > 0 && canMark(weights, file) && isAvailable.test(file) && countNewerRows(file, upserts) >= minRowCount,
+    file -> !file.isDelete()  && canMark(weights, file) && isAvailable.test(file) && countNewerRows(file, upserts) >= minRowCount,
     MAX_STEP_FILE_COUNT), isAvailable);
 }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.format.schema.TableSchema;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -239,10 +240,14 @@ final class ScanSources {
         .openScan(request, allowed -> scanner.openInternalScan(context, allowed));
   }
 
-  Optional<Batch> aggregateFile(Table table, DataFile file, Rollup rollup, long maxHeapBytes) {
+  Scan openUntouchedGroups(Table table, TableSchema schema, DataFile partial, Filter touched) {
+ return scanner.openUntouchedGroups(context, table, schema, partial, touched);
+}
+
+Optional<Batch> aggregateFile(Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) {
     return new RollupAggregator(table, rollup)
         .aggregateRows(
-            request -> scanner.openFileScan(context, request, file), context, maxHeapBytes);
+            request -> scanner.openFileScan(context, ScanRequest.of(table, request.columns(), Filter.and(List.of(request.filter(), filter))), file), context, maxHeapBytes);
   }
 
   Optional<Batch> aggregateLiveRows(

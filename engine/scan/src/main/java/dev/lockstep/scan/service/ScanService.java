@@ -1,5 +1,7 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.filter.Filter;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -205,7 +207,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
     return LiveRowScan.openFile(context, index, request, file);
   }
 
-  /** Returns, for each of {@code files}, the positions of the rows that are not live. */
+  /** See {@link LiveRowScan#openUntouchedGroups}. */
+public Scan openUntouchedGroups(ScanContext context, Table table, TableSchema schema, DataFile partial, Filter touched) {
+ return LiveRowScan.openUntouchedGroups(context, index, table, schema, partial, touched);
+}
+
+/** Returns, for each of {@code files}, the positions of the rows that are not live. */
   public List<RoaringBitmap> findDeletedPositions(
       ScanContext context, Table table, List<FileEntry> files) {
     TableView view = openReservedView(context, table);

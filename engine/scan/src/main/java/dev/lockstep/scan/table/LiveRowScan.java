@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -140,8 +142,17 @@ public final class LiveRowScan implements Scan {
         request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
   }
 
-  /**
-   * Reports each {@link #splitByRollup}, with the files that {@link CachedPartials} could cover.
+  /** Scans the groups in {@code partial}, which has {@code schema}, that fail {@code touched}. */
+public static LiveRowScan openUntouchedGroups(ScanContext context, IndexCache index, Table table, TableSchema schema, DataFile partial, Filter touched) {
+ FileEntry entry = new FileEntry(0, 0, 0, 0, new EntryContent.Rows(partial));
+ TableView view = index.openEmptyView(table).replaceEntries(schema, List.of());
+ return new LiveRowScan(context,
+   view.withExclusion(new TouchedGroups(context, Map.of(entry.id(), view.compileFilter(touched)), /* keepsMatches= */ false)),
+   ScanRequest.of(table, schema.columns(), Filter.all()).withEntries(List.of(entry)));
+}
+
+/**
+ * Reports each {@link #splitByRollup}, with the files that {@link CachedPartials} could cover.
    */
   public void setRollupListener(BiConsumer<RollupRequest, List<ScanEntry>> listener) {
     rollupListener = listener;

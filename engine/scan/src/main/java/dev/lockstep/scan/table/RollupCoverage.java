@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
@@ -130,31 +131,11 @@ final class RollupCoverage {
     return true;
   }
 
-  /**
-   * Returns a filter on the grouped columns that every row that {@code changes} remove satisfies.
-   */
   private Optional<CompiledFilter> findTouchedGroups(List<ScanEntry> changes) {
-    List<Filter> filters = new ArrayList<>();
-    for (ScanEntry change : changes) {
-      if (change.hasFile() || !change.isMergeablePredicate()) {
-        return Optional.empty();
-      }
-      RowPredicate predicate = change.getPredicate();
-      Filter groups = predicate.filter().restrictTo(rollup.groupedColumnIds());
-      // The encoded values of a predicate have the types from before a column was widened.
-      if (groups.isAll()
-          || !Iterables.all(
-              groups.getColumnIds(),
-              id ->
-                  view.getSchema().getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
-        return Optional.empty();
-      }
-      filters.add(groups);
-    }
-    return Optional.of(view.compileFilter(Filter.or(filters)));
-  }
+ return PartialAggregate.findTouchedGroups(Lists.transform(changes, ScanEntry::getEntry), view.getSchema(), rollup.groupedColumnIds()).map(view::compileFilter);
+}
 
-  private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
+private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
     return Iterables.all(changes, this::removesWholeGroups);
   }
 }
