@@ -65,6 +65,9 @@ public final class DifferentialMain implements Callable<Integer> {
       description = "The time for minimizing each difference.")
   private long minimizeSeconds;
 
+@Option(names = "--vectors", description = "Wait for deletion vectors. Start the nodes with compacted-file-size=256KiB.")
+private boolean expectsVectors;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -83,7 +86,7 @@ public final class DifferentialMain implements Callable<Integer> {
                 seedCount,
                 Duration.ofSeconds(durationSeconds),
                 threadCount,
-                Duration.ofSeconds(minimizeSeconds))
+                Duration.ofSeconds(minimizeSeconds), expectsVectors)
             .runSeeds(requireNonNull(clusterDirectory), System.out::println);
     for (Counter counter : Counter.values()) {
       System.out.println(

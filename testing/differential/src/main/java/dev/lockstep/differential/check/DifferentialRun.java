@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param minimizeTimeout the time for minimizing each difference
  */
 public record DifferentialRun(
-    long firstSeed, long seedCount, Duration duration, int threadCount, Duration minimizeTimeout) {
+    long firstSeed, long seedCount, Duration duration, int threadCount, Duration minimizeTimeout, boolean expectsVectors) {
   private static final Map<Counter, Integer> MAX_PERCENTAGES =
       Map.of(
           Counter.JSON_ORDER_REFUSALS, 5,
@@ -77,7 +77,7 @@ public record DifferentialRun(
                 seed = nextSeed.getAndIncrement()) {
               Optional<Difference> difference =
                   HistoryRunner.findDifference(
-                      client, HistoryGenerator.generateHistory(seed), counters);
+                      client, HistoryGenerator.generateHistory(seed, expectsVectors), counters);
               counters.add(Counter.HISTORIES);
               if (difference.isPresent()) {
                 failedSeeds.add(seed);
@@ -93,7 +93,7 @@ public record DifferentialRun(
           };
       for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
         future.get(); }
-counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.sumMetric("lockstep_deletion_vectors_total")));
+counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.countDeletionVectors()));
     }
     return new Summary(failedSeeds.stream().sorted().toList(), counters);
   }

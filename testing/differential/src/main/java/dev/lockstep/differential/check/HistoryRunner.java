@@ -118,7 +118,11 @@ final class HistoryRunner {
         reference.runTransaction(List.of(referenceSql));
         yield Optional.empty();
       }
-      case Step.Compaction() -> {
+      case Step.VectorWait() -> {
+dataset.awaitDeletionVector();
+yield Optional.empty();
+}
+case Step.Compaction() -> {
         counters.add(Counter.COMPACTIONS);
         yield dataset.awaitCompaction()
             ? Optional.empty()

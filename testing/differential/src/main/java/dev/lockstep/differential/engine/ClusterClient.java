@@ -65,8 +65,9 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** Returns the sum of the metric {@code name} over all nodes. */
-public long sumMetric(String name) throws IOException, InterruptedException {
+  /** Returns how many deletion vectors the nodes have written since they started. */
+public long countDeletionVectors() throws IOException, InterruptedException {
+String name = "lockstep_deletion_vectors_total";
  long sum = 0;
  for (URI nodeUrl : nodeUrls) {
   HttpRequest request = HttpRequest.newBuilder(nodeUrl.resolve("/metrics")).timeout(REQUEST_TIMEOUT).header("Authorization", "Bearer " + token).build();

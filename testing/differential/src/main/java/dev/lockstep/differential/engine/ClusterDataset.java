@@ -24,7 +24,8 @@ public final class ClusterDataset {
       Set.of("INVALID_SQL", "INVALID_DATA", "TABLE_NOT_FOUND");
   private static final String TRIGGER_TABLE = Step.DATASET + ".compaction_trigger";
   private static final int FILES_PER_COMPACTION = 16;
-  private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration VECTOR_TIMEOUT = Duration.ofSeconds(8);
+private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** The Java executor plans no longer statement. */
@@ -133,7 +134,16 @@ public final class ClusterDataset {
     return false;
   }
 
-  private long countTriggerFiles() throws IOException, InterruptedException {
+  /** Returns after {@link #VECTOR_TIMEOUT} if a merge has applied the deletes instead. */
+public void awaitDeletionVector() throws IOException, InterruptedException {
+ Stopwatch stopwatch = Stopwatch.createStarted();
+ long oldCount = client.countDeletionVectors();
+ while (client.countDeletionVectors() == oldCount && stopwatch.elapsed().compareTo(VECTOR_TIMEOUT) < 0) {
+  Thread.sleep(POLL_INTERVAL);
+ }
+}
+
+private long countTriggerFiles() throws IOException, InterruptedException {
     return sendQuery(Statement.of("SELECT k FROM " + TRIGGER_TABLE), null)
         .requiredAt("/results/0/stats/file_count")
         .asLong();
