@@ -66,13 +66,16 @@ public interface InternalSession extends AutoCloseable {
   String bindFiles(List<Column> columns, Collection<FileEntry> entries);
 
   /**
-   * Returns the groups of {@code rollup} over the rows of a stored file that satisfy {@code filter} and are not in its vector. It
-   * is empty if an expression fails on a row, or if the groups need more than {@code maxHeapBytes}.
+   * Returns the groups of {@code rollup} over the rows of a stored file that satisfy {@code filter}
+   * and are not in its vector. It is empty if an expression fails on a row, or if the groups need
+   * more than {@code maxHeapBytes}.
    */
-  Optional<Batch> aggregateFile(Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes);
+  Optional<Batch> aggregateFile(
+      Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes);
 
-/** Opens the groups in {@code partial}, which has {@code schema}, that fail {@code touched}. */
-BatchSource openUntouchedGroups(Table table, TableSchema schema, DataFile partial, Filter touched);
+  /** Opens the groups in {@code partial}, which has {@code schema}, that fail {@code touched}. */
+  BatchSource openUntouchedGroups(
+      Table table, TableSchema schema, DataFile partial, Filter touched);
 
   /** Like {@link #aggregateFile}, for the rows of {@code entry} that are live in {@code table}. */
   Optional<Batch> aggregateLiveRows(Table table, FileEntry entry, Rollup rollup, long maxHeapBytes);

@@ -1,6 +1,5 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.FileEntry;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,24 +47,42 @@ class OverlappingKeysTest extends ScanTestBase {
   }
 
   /** The keys need several indexes of the least size, which is that of an empty cache. */
-@Test
-void readsEachNewerKeyOnceForTheInputsOfARewrite() {
- int keyCount = 400_000;
- scanner = openScanner(store, "empty", 0, LARGE_CACHE_BYTES);
- history.createTable(1, List.of(BIGINT));
- for (int divisor : List.of(1, 2, 3, 5)) {
-  history.writeEntries(history.stageRows(
-    LongStream.range(0, keyCount).map(index -> index * 7_919 % keyCount).filter(key -> key % divisor == 0).mapToObj(key -> new Object[] {key}).toList(), 4_000));
- }
- List<FileEntry> oldest = history.getTable().listEntries(Filter.all()).subList(0, 1);
+  @Test
+  void readsEachNewerKeyOnceForTheInputsOfARewrite() {
+    int keyCount = 400_000;
+    scanner = openScanner(store, "empty", 0, LARGE_CACHE_BYTES);
+    history.createTable(1, List.of(BIGINT));
+    for (int divisor : List.of(1, 2, 3, 5)) {
+      history.writeEntries(
+          history.stageRows(
+              LongStream.range(0, keyCount)
+                  .map(index -> index * 7_919 % keyCount)
+                  .filter(key -> key % divisor == 0)
+                  .mapToObj(key -> new Object[] {key})
+                  .toList(),
+              4_000));
+    }
+    List<FileEntry> oldest = history.getTable().listEntries(Filter.all()).subList(0, 1);
 
- assertThat(readRows(scanner.openScan(this, ScanRequest.of(history.getTable(), history.getColumns(), Filter.all()).withEntries(oldest))).stream().mapToLong(row -> (long) row.getFirst()).sorted().toArray())
-   .isEqualTo(LongStream.range(0, keyCount).filter(key -> key % 2 != 0 && key % 3 != 0 && key % 5 != 0).toArray());
- // There are 10,400 pairs of an older and a newer segment.
- assertThat(checkCount.get()).isLessThan(2_000);
-}
+    assertThat(
+            readRows(
+                    scanner.openScan(
+                        this,
+                        ScanRequest.of(history.getTable(), history.getColumns(), Filter.all())
+                            .withEntries(oldest)))
+                .stream()
+                .mapToLong(row -> (long) row.getFirst())
+                .sorted()
+                .toArray())
+        .isEqualTo(
+            LongStream.range(0, keyCount)
+                .filter(key -> key % 2 != 0 && key % 3 != 0 && key % 5 != 0)
+                .toArray());
+    // There are 10,400 pairs of an older and a newer segment.
+    assertThat(checkCount.get()).isLessThan(2_000);
+  }
 
-private void assertFewComparisons() {
+  private void assertFewComparisons() {
     history.createTable(1, List.of(BIGINT));
     for (long id = 1; id <= FILE_COUNT; id++) {
       long firstId = id;

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
@@ -31,6 +30,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +47,7 @@ final class DeletionVectorModelTest {
   private static final int STEP_COUNT = Integer.getInteger("vectors.stepCount", 70);
   private static final int MAX_OUTPUT_BYTES = 32 << 10;
   private static final int FIRST_DELETE_COUNT = 3;
-private static final int TENANT_COUNT = 8;
+  private static final int TENANT_COUNT = 8;
   private static final int VEHICLE_COUNT = 200;
   private static final TableName TABLE = TableName.parse("d.events");
   private static final String SELECT_ROWS = "SELECT id, tenant, vehicle, t FROM ";
@@ -113,12 +113,12 @@ private static final int TENANT_COUNT = 8;
     for (int batch = 0; batch < 4; batch++) {
       warehouse.commit(BaseVersion.LATEST, generateRows(2_000, /* replacesRows= */ false));
     }
-    compactUntilIdle(/* agedVersion= */ 0);
-// The order of later steps varies between runs, and with it their number of vectors.
-IntStream.range(0, FIRST_DELETE_COUNT).forEach(this::deleteVehicle);
-assertThat(warehouse.countDeletionVectors()).isGreaterThanOrEqualTo(FIRST_DELETE_COUNT);
+    compactUntilIdle(Long.MAX_VALUE - 1);
+    // The order of later steps varies between runs, and with it their number of vectors.
+    IntStream.range(0, FIRST_DELETE_COUNT).forEach(this::deleteVehicle);
+    assertThat(warehouse.countDeletionVectors()).isGreaterThanOrEqualTo(FIRST_DELETE_COUNT);
 
-for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < STEP_COUNT; step++) {
       rowsByVersion.put(warehouse.getLatestVersion(), List.copyOf(model.values()));
       runStep();
       // Without a check, the next one extends older memos.
@@ -136,7 +136,6 @@ for (int step = 0; step < STEP_COUNT; step++) {
     compactUntilIdle(/* agedVersion= */ 0);
     checkClone();
 
-    
     checkOldVersions(warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build());
     checkOldVersions(
         warehouse.createQueryConfig("duckdb").toBuilder().setExecutorMemoryBytes(0).build());
@@ -145,12 +144,12 @@ for (int step = 0; step < STEP_COUNT; step++) {
   }
 
   private void deleteVehicle(int vehicle) {
- model.values().removeIf(row -> row.vehicle == vehicle);
- warehouse.commit(BaseVersion.LATEST, new Operation.Delete(TABLE, "vehicle = " + vehicle));
- compactUntilIdle(/* agedVersion= */ 0);
-}
+    model.values().removeIf(row -> row.vehicle == vehicle);
+    warehouse.commit(BaseVersion.LATEST, new Operation.Delete(TABLE, "vehicle = " + vehicle));
+    compactUntilIdle(/* agedVersion= */ 0);
+  }
 
-private void runStep() {
+  private void runStep() {
     switch (random.nextInt(24)) {
       case 0, 1, 2, 3, 4 -> compactTable();
       case 5, 6, 7 -> compactUntilIdle(/* agedVersion= */ 0);

@@ -65,8 +65,10 @@ public final class DifferentialMain implements Callable<Integer> {
       description = "The time for minimizing each difference.")
   private long minimizeSeconds;
 
-@Option(names = "--vectors", description = "Wait for deletion vectors. Start the nodes with compacted-file-size=256KiB.")
-private boolean expectsVectors;
+  @Option(
+      names = "--vectors",
+      description = "Wait for deletion vectors. Start the nodes with compacted-file-size=256KiB.")
+  private boolean expectsVectors;
 
   @Option(
       names = {"-h", "--help"},
@@ -86,7 +88,8 @@ private boolean expectsVectors;
                 seedCount,
                 Duration.ofSeconds(durationSeconds),
                 threadCount,
-                Duration.ofSeconds(minimizeSeconds), expectsVectors)
+                Duration.ofSeconds(minimizeSeconds),
+                expectsVectors)
             .runSeeds(requireNonNull(clusterDirectory), System.out::println);
     for (Counter counter : Counter.values()) {
       System.out.println(

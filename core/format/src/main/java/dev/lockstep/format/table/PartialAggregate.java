@@ -1,13 +1,13 @@
 package dev.lockstep.format.table;
 
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.filter.Filter;
 import com.google.common.collect.Iterables;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.TableProtos;
+import dev.lockstep.format.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,26 +41,31 @@ public record PartialAggregate(
   }
 
   /**
- * Returns a filter on {@code groupedColumnIds} that every row that {@code changes} remove satisfies, or empty if no such filter is known to exclude a group.
- */
-public static Optional<Filter> findTouchedGroups(List<FileEntry> changes, TableSchema schema, Set<Integer> groupedColumnIds) {
- List<Filter> filters = new ArrayList<>();
- for (FileEntry change : changes) {
-  RowPredicate predicate = change.content().findPredicate().orElse(null);
-  if (predicate == null || predicate.isLarge()) {
-   return Optional.empty();
+   * Returns a filter on {@code groupedColumnIds} that every row that {@code changes} remove
+   * satisfies, or empty if no such filter is known to exclude a group.
+   */
+  public static Optional<Filter> findTouchedGroups(
+      List<FileEntry> changes, TableSchema schema, Set<Integer> groupedColumnIds) {
+    List<Filter> filters = new ArrayList<>();
+    for (FileEntry change : changes) {
+      RowPredicate predicate = change.content().findPredicate().orElse(null);
+      if (predicate == null || predicate.isLarge()) {
+        return Optional.empty();
+      }
+      Filter groups = predicate.filter().restrictTo(groupedColumnIds);
+      // The encoded values of a predicate have the types from before a column was widened.
+      if (groups.isAll()
+          || !Iterables.all(
+              groups.getColumnIds(),
+              id -> schema.getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
+        return Optional.empty();
+      }
+      filters.add(groups);
+    }
+    return Optional.of(Filter.or(filters));
   }
-  Filter groups = predicate.filter().restrictTo(groupedColumnIds);
-  // The encoded values of a predicate have the types from before a column was widened.
-  if (groups.isAll() || !Iterables.all(groups.getColumnIds(), id -> schema.getColumn(id).type().equals(predicate.columnTypes().get(id)))) {
-   return Optional.empty();
-  }
-  filters.add(groups);
- }
- return Optional.of(Filter.or(filters));
-}
 
-PartialAggregate assignVersion(long version) {
+  PartialAggregate assignVersion(long version) {
     return objectVersion == 0
         ? new PartialAggregate(rollupId, file, version, appliedSequence)
         : this;

@@ -94,7 +94,10 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
         new ArrayList<>(
             List.of(
                 () -> vectors.findPlan(mayMark, now).or(() -> urgentPurge),
-                () -> planMerge(listUnsealedFiles()).or(() -> planPurge(listOutdatedFiles())).or(() -> vectors.findUpsertPlan(isAvailable)),
+                () ->
+                    planMerge(listUnsealedFiles())
+                        .or(() -> planPurge(listOutdatedFiles()))
+                        .or(() -> vectors.findUpsertPlan(isAvailable)),
                 () -> planPurge(listFilesWithDueVectors(agedVersion, now)).or(() -> agedPurge)));
     // On a large table, each kind can stay due for hours, so they take turns at being first.
     Collections.rotate(searches, table.getManifestRef().hashCode());

@@ -1,10 +1,9 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.scan.vector.BatchSource;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
@@ -15,6 +14,7 @@ import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.staging.Stager;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,15 +81,16 @@ record PartialAggregates(
     TableSchema schema = RollupDefinition.decode(rollup).getSchema();
     long maxGroupCount = PartialAggregate.getMaxGroupCount(file);
     long heapBytes = estimateHeapBytes(schema, maxGroupCount);
-Supplier<Optional<DataFile>> writer =
+    Supplier<Optional<DataFile>> writer =
         () ->
             (entry == null
-                    ? session.aggregateFile(table, file, Filter.all(), rollup, FREE_HEAP_BYTES + heapBytes)
+                    ? session.aggregateFile(
+                        table, file, Filter.all(), rollup, FREE_HEAP_BYTES + heapBytes)
                     : session.aggregateLiveRows(table, entry, rollup, FREE_HEAP_BYTES + heapBytes))
                 .filter(groups -> groups.rowCount() <= maxGroupCount)
-                .map(groups -> stageGroups(schema, encodeGroups(schema, groups, groups.rowCount())));
-    Optional<DataFile> written =
-        runWithHeap(heapBytes, writer);
+                .map(
+                    groups -> stageGroups(schema, encodeGroups(schema, groups, groups.rowCount())));
+    Optional<DataFile> written = runWithHeap(heapBytes, writer);
     return new PartialAggregate(
         rollup.id(),
         written.orElse(null),
@@ -98,68 +99,93 @@ Supplier<Optional<DataFile>> writer =
   }
 
   private static long estimateHeapBytes(TableSchema schema, long groupCount) {
- return Math.min(MAX_HEAP_BYTES, groupCount * schema.columns().size() * HEAP_BYTES_PER_VALUE);
-}
-
-private <T> T runWithHeap(long heapBytes, Supplier<T> task) {
- return heapBytes <= FREE_HEAP_BYTES ? task.get() : memory.runWithReservation(heapBytes, task);
-}
-
-/**
- * Returns those partial aggregates of {@code file} that can be brought up to its new vector by aggregating only the groups that {@code deletes}, which are all its changes, may touch.
- */
-List<PartialAggregate> patchPartials(DataFile file, List<FileEntry> deletes) {
- try {
-  return patchEachPartial(file, deletes);
- } catch (RuntimeException e) {
-  // Writers depend on the vector, and the file's rows can replace a damaged partial aggregate.
-  LOG.warn("updating the partial aggregates of a file of table {} failed", table.getName(), e);
-  return List.of();
- }
-}
-
-private List<PartialAggregate> patchEachPartial(DataFile file, List<FileEntry> deletes) {
- Map<Long, PartialAggregate> partialsById = new LinkedHashMap<>();
- for (Rollup rollup : table.getSchema().rollups()) {
-  DataFile oldGroups = file.findPartial(rollup.id()).map(PartialAggregate::file).orElse(null);
-  if (oldGroups != null && !partialsById.containsKey(rollup.id())) {
-   PartialAggregate.findTouchedGroups(deletes, table.getSchema(), RollupDefinition.decode(rollup).getGroupedColumnIds())
-    .flatMap(touched -> patchGroups(file, rollup, oldGroups, touched))
-    .ifPresent(groups -> partialsById.put(rollup.id(), new PartialAggregate(rollup.id(), groups, /* objectVersion= */ 0, /* appliedSequence= */ 0)));
+    return Math.min(MAX_HEAP_BYTES, groupCount * schema.columns().size() * HEAP_BYTES_PER_VALUE);
   }
- }
- return List.copyOf(partialsById.values());
-}
 
-private Optional<DataFile> patchGroups(DataFile file, Rollup rollup, DataFile oldGroups, Filter touched) {
- TableSchema schema = RollupDefinition.decode(rollup).getSchema();
- long heapBytes = estimateHeapBytes(schema, oldGroups.rowCount());
- return runWithHeap(heapBytes, () -> session.aggregateFile(table, file, touched, rollup, FREE_HEAP_BYTES + heapBytes).map(touchedGroups -> {
-  BatchEncoder batches = encodeGroups(schema, touchedGroups, Math.toIntExact(oldGroups.rowCount()));
-  try (BatchSource untouched = session.openUntouchedGroups(table, schema, oldGroups, touched)) {
-   for (Batch batch = untouched.readBatch(); batch != null; batch = untouched.readBatch()) {
-batches.addBatch(batch);
-}
+  private <T> T runWithHeap(long heapBytes, Supplier<T> task) {
+    return heapBytes <= FREE_HEAP_BYTES ? task.get() : memory.runWithReservation(heapBytes, task);
   }
-  return stageGroups(schema, batches);
- }));
-}
 
-private static BatchEncoder encodeGroups(TableSchema schema, Batch groups, int expectedGroupCount) {
- BatchEncoder batches = new BatchEncoder(schema.columns(), expectedGroupCount);
- if (groups.rowCount() > 0) {
-  batches.addBatch(groups);
- }
- return batches;
-}
+  /**
+   * Returns those partial aggregates of {@code file} that can be brought up to its new vector by
+   * aggregating only the groups that {@code deletes}, which are all its changes, may touch.
+   */
+  List<PartialAggregate> patchPartials(DataFile file, List<FileEntry> deletes) {
+    try {
+      return patchEachPartial(file, deletes);
+    } catch (RuntimeException e) {
+      // Writers depend on the vector, and the file's rows can replace a damaged partial aggregate.
+      LOG.warn("updating the partial aggregates of a file of table {} failed", table.getName(), e);
+      return List.of();
+    }
+  }
 
-private DataFile stageGroups(TableSchema schema, BatchEncoder batches) {
-List<int[]> ranges = batches.sortRows(List.of(), /* rangeCount= */ 1, schema.getSortColumns());
+  private List<PartialAggregate> patchEachPartial(DataFile file, List<FileEntry> deletes) {
+    Map<Long, PartialAggregate> partialsById = new LinkedHashMap<>();
+    for (Rollup rollup : table.getSchema().rollups()) {
+      DataFile oldGroups = file.findPartial(rollup.id()).map(PartialAggregate::file).orElse(null);
+      if (oldGroups != null && !partialsById.containsKey(rollup.id())) {
+        PartialAggregate.findTouchedGroups(
+                deletes, table.getSchema(), RollupDefinition.decode(rollup).getGroupedColumnIds())
+            .flatMap(touched -> patchGroups(file, rollup, oldGroups, touched))
+            .ifPresent(
+                groups ->
+                    partialsById.put(
+                        rollup.id(),
+                        new PartialAggregate(
+                            rollup.id(),
+                            groups,
+                            /* objectVersion= */ 0,
+                            /* appliedSequence= */ 0)));
+      }
+    }
+    return List.copyOf(partialsById.values());
+  }
+
+  private Optional<DataFile> patchGroups(
+      DataFile file, Rollup rollup, DataFile oldGroups, Filter touched) {
+    TableSchema schema = RollupDefinition.decode(rollup).getSchema();
+    long heapBytes = estimateHeapBytes(schema, oldGroups.rowCount());
+    return runWithHeap(
+        heapBytes,
+        () ->
+            session
+                .aggregateFile(table, file, touched, rollup, FREE_HEAP_BYTES + heapBytes)
+                .map(
+                    touchedGroups -> {
+                      BatchEncoder batches =
+                          encodeGroups(
+                              schema, touchedGroups, Math.toIntExact(oldGroups.rowCount()));
+                      try (BatchSource untouched =
+                          session.openUntouchedGroups(table, schema, oldGroups, touched)) {
+                        for (Batch batch = untouched.readBatch();
+                            batch != null;
+                            batch = untouched.readBatch()) {
+                          batches.addBatch(batch);
+                        }
+                      }
+                      return stageGroups(schema, batches);
+                    }));
+  }
+
+  private static BatchEncoder encodeGroups(
+      TableSchema schema, Batch groups, int expectedGroupCount) {
+    BatchEncoder batches = new BatchEncoder(schema.columns(), expectedGroupCount);
+    if (groups.rowCount() > 0) {
+      batches.addBatch(groups);
+    }
+    return batches;
+  }
+
+  private DataFile stageGroups(TableSchema schema, BatchEncoder batches) {
+    List<int[]> ranges = batches.sortRows(List.of(), /* rangeCount= */ 1, schema.getSortColumns());
     // In a pack, the groups of erased rows would be stored for as long as any other file in it.
     return stager
         .withoutPacking()
         .stageFile(
-            schema, batches.getRowCount(), encoder ->
+            schema,
+            batches.getRowCount(),
+            encoder ->
                 ranges.forEach(range -> batches.writeRows(range, ROW_GROUP_ROW_COUNT, encoder)));
   }
 }

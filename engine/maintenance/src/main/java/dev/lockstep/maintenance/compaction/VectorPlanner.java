@@ -1,13 +1,13 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.table.MergeRule;
-import dev.lockstep.format.table.EntrySummary;
-import dev.lockstep.format.schema.TableSchema;
 import com.google.common.collect.Comparators;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.DeletionVector;
+import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Merge;
 import dev.lockstep.maintenance.compaction.CompactionPlan.Output;
@@ -20,8 +20,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Plans the step that turns pending deletes and replaced keys into deletion vectors. It reads metadata only. See
- * journal/deletion-vectors.md. Not thread-safe.
+ * Plans the step that turns pending deletes and replaced keys into deletion vectors. It reads
+ * metadata only. See journal/deletion-vectors.md. Not thread-safe.
  */
 final class VectorPlanner {
   /**
@@ -41,11 +41,11 @@ final class VectorPlanner {
 
   private static final int MAX_STEP_FILE_COUNT = 256;
 
-/** Marking a whole table costs this many lookups for each upserted row. */
-private static final int ROWS_PER_UPSERTED_ROW = 64;
+  /** Marking a whole table costs this many lookups for each upserted row. */
+  private static final int ROWS_PER_UPSERTED_ROW = 64;
 
-/** At the default size of files, scans compare 500,000 upserted rows without a vector. */
-private static final int WEIGHT_PER_UPSERTED_ROW = 128;
+  /** At the default size of files, scans compare 500,000 upserted rows without a vector. */
+  private static final int WEIGHT_PER_UPSERTED_ROW = 128;
 
   private final Table table;
   private final FileWeights weights;
@@ -85,36 +85,55 @@ private static final int WEIGHT_PER_UPSERTED_ROW = 128;
   }
 
   /**
- * Plans the marking of files whose keys scans must compare with many newer rows. It reads all their keys, so it waits for rows in proportion to the table.
- */
-Optional<CompactionPlan> findUpsertPlan(Predicate<FileEntry> isAvailable) {
- TableSchema schema = table.getSchema();
- if (!schema.hasPrimaryKey()) {
-  return Optional.empty();
- }
- long minRowCount = Math.max(weights.getMaxOutputWeight() / WEIGHT_PER_UPSERTED_ROW, table.findSummary().map(EntrySummary::rowCount).orElse(0L) / ROWS_PER_UPSERTED_ROW);
- // The files of level 1 have distinct keys.
- List<FileEntry> upserts = table.listEntries(
-    summary -> summary.minFileBytes() != Long.MAX_VALUE || summary.layout().levelBytes().length() > 1,
-    entry -> !entry.isDelete() && FileWeights.getFile(entry).level() != 1,
-    CompactionPlan.MAX_INPUT_COUNT);
- if (FileWeights.sumRowCounts(upserts) < minRowCount) {
-  return Optional.empty();
- }
- long writeSequence = upserts.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
- Filter keys = KeyLevels.createKeyFilter(schema, upserts);
- return createPlan(table.listEntries(
-    summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
-    file -> !file.isDelete()  && canMark(weights, file) && isAvailable.test(file) && countNewerRows(file, upserts) >= minRowCount,
-    MAX_STEP_FILE_COUNT), isAvailable);
-}
+   * Plans the marking of files whose keys scans must compare with many newer rows. It reads all
+   * their keys, so it waits for rows in proportion to the table.
+   */
+  Optional<CompactionPlan> findUpsertPlan(Predicate<FileEntry> isAvailable) {
+    TableSchema schema = table.getSchema();
+    if (!schema.hasPrimaryKey()) {
+      return Optional.empty();
+    }
+    long minRowCount =
+        Math.max(
+            weights.getMaxOutputWeight() / WEIGHT_PER_UPSERTED_ROW,
+            table.findSummary().map(EntrySummary::rowCount).orElse(0L) / ROWS_PER_UPSERTED_ROW);
+    // The files of level 1 have distinct keys.
+    List<FileEntry> upserts =
+        table.listEntries(
+            summary ->
+                summary.minFileBytes() != Long.MAX_VALUE
+                    || summary.layout().levelBytes().length() > 1,
+            entry -> !entry.isDelete() && FileWeights.getFile(entry).level() != 1,
+            CompactionPlan.MAX_INPUT_COUNT);
+    if (FileWeights.sumRowCounts(upserts) < minRowCount) {
+      return Optional.empty();
+    }
+    long writeSequence = upserts.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
+    Filter keys = KeyLevels.createKeyFilter(schema, upserts);
+    return createPlan(
+        table.listEntries(
+            summary -> summary.minRowSequence() < writeSequence && keys.mayMatch(summary.bounds()),
+            file ->
+                !file.isDelete()
+                    && canMark(weights, file)
+                    && isAvailable.test(file)
+                    && countNewerRows(file, upserts) >= minRowCount,
+            MAX_STEP_FILE_COUNT),
+        isAvailable);
+  }
 
-private long countNewerRows(FileEntry file, List<FileEntry> upserts) {
- Filter keys = KeyLevels.createKeyFilter(table.getSchema(), List.of(file));
- return FileWeights.sumRowCounts(upserts.stream().filter(upsert -> MergeRule.canRemoveRows(table.getSchema(), upsert, file.sequence()) && upsert.content().mayMatch(keys)).toList());
-}
+  private long countNewerRows(FileEntry file, List<FileEntry> upserts) {
+    Filter keys = KeyLevels.createKeyFilter(table.getSchema(), List.of(file));
+    return FileWeights.sumRowCounts(
+        upserts.stream()
+            .filter(
+                upsert ->
+                    MergeRule.canRemoveRows(table.getSchema(), upsert, file.sequence())
+                        && upsert.content().mayMatch(keys))
+            .toList());
+  }
 
-/** Plans the marking of added files that pass {@code filter}, and retires their deletes. */
+  /** Plans the marking of added files that pass {@code filter}, and retires their deletes. */
   Optional<CompactionPlan> findPlan(Predicate<FileEntry> filter, Instant now) {
     long intervalSeconds =
         deletes.isUrgent() || unresolvedDeleteCount >= URGENT_DELETE_COUNT
@@ -127,11 +146,12 @@ private long countNewerRows(FileEntry file, List<FileEntry> upserts) {
             .filter(file -> Math.abs(now.getEpochSecond() - file.epochSecond()) >= intervalSeconds)
             .limit(MAX_STEP_FILE_COUNT)
             .toList();
-return createPlan(dueFiles, filter);
-}
+    return createPlan(dueFiles, filter);
+  }
 
-private Optional<CompactionPlan> createPlan(List<FileEntry> dueFiles, Predicate<FileEntry> filter) {
-if (dueFiles.isEmpty()) {
+  private Optional<CompactionPlan> createPlan(
+      List<FileEntry> dueFiles, Predicate<FileEntry> filter) {
+    if (dueFiles.isEmpty()) {
       return Optional.empty();
     }
     List<FileEntry> inputs =

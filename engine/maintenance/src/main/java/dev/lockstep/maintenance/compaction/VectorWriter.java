@@ -1,7 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.format.table.PartialAggregate;
 import static java.util.stream.Collectors.toCollection;
+
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.table.DataFile;
@@ -9,6 +9,7 @@ import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
@@ -58,8 +59,7 @@ record VectorWriter(
     for (Marking marking : markings) {
       List<EntryContent> outputs = new ArrayList<>(changes.isEmpty() ? deadKeys : List.of());
       if (marking.needsNewVector()) {
-        outputs.add(
-            replaceVector(marking, locations.next(), deletes));
+        outputs.add(replaceVector(marking, locations.next(), deletes));
       } else if (marking.hasLiveRows()) {
         outputs.add(marking.entry.content());
       }
@@ -80,24 +80,35 @@ record VectorWriter(
     return vectors.isEmpty() ? List.of() : stager.stageSeparatePack(vectors);
   }
 
-  private EntryContent replaceVector(Marking marking, FileLocation location, PendingDeletes deletes) {
- FileEntry entry = marking.entry;
- List<FileEntry> causes = deletes.getDeletes().stream().filter(delete -> delete.mayAffect(entry)).map(PendingDeletes.Delete::entry).collect(toCollection(ArrayList::new));
- // The entry stands for the changes that are not listed, since they all followed it.
- boolean hasOtherCauses = causes.isEmpty() || deletes.isTruncated() || KeyLevels.mayHaveReplacedRows(table, entry);
- if (hasOtherCauses) {
-  causes.add(entry);
- }
- DataFile file = marking.getFile().toBuilder().setDeletionVector(describeVector(marking, location, causes)).build();
- List<PartialAggregate> validPartials = new ArrayList<>(hasOtherCauses ? List.of() : partials.patchPartials(file, causes));
- // Fewer rows are no more worth aggregating.
- file.partials().stream().filter(partial -> partial.file() == null).forEach(validPartials::add);
- return partials.aggregateOutput(new EntryContent.Rows(file.withPartials(validPartials)));
-}
+  private EntryContent replaceVector(
+      Marking marking, FileLocation location, PendingDeletes deletes) {
+    FileEntry entry = marking.entry;
+    List<FileEntry> causes =
+        deletes.getDeletes().stream()
+            .filter(delete -> delete.mayAffect(entry))
+            .map(PendingDeletes.Delete::entry)
+            .collect(toCollection(ArrayList::new));
+    // The entry stands for the changes that are not listed, since they all followed it.
+    boolean hasOtherCauses =
+        causes.isEmpty() || deletes.isTruncated() || KeyLevels.mayHaveReplacedRows(table, entry);
+    if (hasOtherCauses) {
+      causes.add(entry);
+    }
+    DataFile file =
+        marking.getFile().toBuilder()
+            .setDeletionVector(describeVector(marking, location, causes))
+            .build();
+    List<PartialAggregate> validPartials =
+        new ArrayList<>(hasOtherCauses ? List.of() : partials.patchPartials(file, causes));
+    // Fewer rows are no more worth aggregating.
+    file.partials().stream().filter(partial -> partial.file() == null).forEach(validPartials::add);
+    return partials.aggregateOutput(new EntryContent.Rows(file.withPartials(validPartials)));
+  }
 
-/** Dates the vector by the oldest change that may have deleted one of its rows. */
-private static DeletionVector describeVector(Marking marking, FileLocation location, List<FileEntry> causes) {
-DeletionVector previous = marking.getFile().deletionVector();
+  /** Dates the vector by the oldest change that may have deleted one of its rows. */
+  private static DeletionVector describeVector(
+      Marking marking, FileLocation location, List<FileEntry> causes) {
+    DeletionVector previous = marking.getFile().deletionVector();
     long version = previous == null ? Long.MAX_VALUE : previous.deleteVersion();
     long epochSecond = previous == null ? Long.MAX_VALUE : previous.deleteEpochSecond();
     for (FileEntry cause : causes) {
@@ -111,5 +122,4 @@ DeletionVector previous = marking.getFile().deletionVector();
         version,
         epochSecond);
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.maintenance.MaintenanceDuties;
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -23,6 +22,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
@@ -43,7 +43,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 /** When compaction stores a deletion vector, and when it rewrites the file after all. */
 final class DeletionVectorTest {
   private static final int MAX_OUTPUT_BYTES = 1 << 20;
-private static final int FILE_COUNT = 3;
+  private static final int FILE_COUNT = 3;
   private static final int ROWS_PER_FILE = 50_000;
   private static final int ROW_COUNT = FILE_COUNT * ROWS_PER_FILE;
   private static final int CUSTOMER_COUNT = 25_000;
@@ -92,22 +92,32 @@ private static final int FILE_COUNT = 3;
   }
 
   @Test
-void resolvesReplacedKeysSoThatScansCompareNone() {
- loadHistory(/* keyed= */ true);
- 
- warehouse.writeRows(events, LongStream.range(0, 10_000).mapToObj(index -> createRow(index * 15, -1L, "")).toList());
- warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 5);
+  void resolvesReplacedKeysSoThatScansCompareNone() {
+    loadHistory(/* keyed= */ true);
 
- assertThat(listFiles()).anyMatch(DataFile::hasDeletionVector);
- assertThat(readRowsCold()).hasSize(ROW_COUNT).filteredOn(row -> row.get(1).equals(-1L)).hasSize(10_000);
- try (QueryEngine engine = warehouse.createColdEngine()) {
-  QueryResult result = engine.execute(QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL), "SELECT count(*) FROM fleet.events", List.of());
-  assertThat(result.readAllRows()).containsExactly(List.of((long) ROW_COUNT));
-  assertThat(result.getStats().fetchedBytes()).isZero();
- }
-}
+    warehouse.writeRows(
+        events,
+        LongStream.range(0, 10_000).mapToObj(index -> createRow(index * 15, -1L, "")).toList());
+    warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 5);
 
-@Test void countsRowsWithoutReadingAFile() {
+    assertThat(listFiles()).anyMatch(DataFile::hasDeletionVector);
+    assertThat(readRowsCold())
+        .hasSize(ROW_COUNT)
+        .filteredOn(row -> row.get(1).equals(-1L))
+        .hasSize(10_000);
+    try (QueryEngine engine = warehouse.createColdEngine()) {
+      QueryResult result =
+          engine.execute(
+              QueryContext.of(warehouse.getLatest(), AccessPolicy.ALLOW_ALL),
+              "SELECT count(*) FROM fleet.events",
+              List.of());
+      assertThat(result.readAllRows()).containsExactly(List.of((long) ROW_COUNT));
+      assertThat(result.getStats().fetchedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void countsRowsWithoutReadingAFile() {
     loadHistory(/* keyed= */ false);
     deleteCustomers(10);
     warehouse.compactUntilIdle(/* agedVersion= */ 0, /* maxRoundCount= */ 3);
@@ -191,8 +201,18 @@ void resolvesReplacedKeysSoThatScansCompareNone() {
     List<FileEntry> entries = listEntries();
 
     shiftWallClocks(Duration.ofDays(3));
-    DatasetCompactor otherNode = new DatasetCompactor(warehouse.context, warehouse.engine, directory, MaintenanceDuties.ALL, warehouse.metrics, MAX_OUTPUT_BYTES);
-assertThat(otherNode.compactLargeFiles(oldSnapshot, oldSnapshot.getTable(events), ALL_AGED, () -> {})).isTrue();
+    DatasetCompactor otherNode =
+        new DatasetCompactor(
+            warehouse.context,
+            warehouse.engine,
+            directory,
+            MaintenanceDuties.ALL,
+            warehouse.metrics,
+            MAX_OUTPUT_BYTES);
+    assertThat(
+            otherNode.compactLargeFiles(
+                oldSnapshot, oldSnapshot.getTable(events), ALL_AGED, () -> {}))
+        .isTrue();
 
     assertThat(listEntries()).isEqualTo(entries);
     assertThat(readRowsCold()).hasSize(ROW_COUNT - 2 * ROWS_PER_CUSTOMER);

@@ -1,6 +1,5 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.format.schema.TableSchema;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Rollup;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
@@ -241,13 +241,21 @@ final class ScanSources {
   }
 
   Scan openUntouchedGroups(Table table, TableSchema schema, DataFile partial, Filter touched) {
- return scanner.openUntouchedGroups(context, table, schema, partial, touched);
-}
+    return scanner.openUntouchedGroups(context, table, schema, partial, touched);
+  }
 
-Optional<Batch> aggregateFile(Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) {
+  Optional<Batch> aggregateFile(
+      Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) {
     return new RollupAggregator(table, rollup)
         .aggregateRows(
-            request -> scanner.openFileScan(context, ScanRequest.of(table, request.columns(), Filter.and(List.of(request.filter(), filter))), file), context, maxHeapBytes);
+            request ->
+                scanner.openFileScan(
+                    context,
+                    ScanRequest.of(
+                        table, request.columns(), Filter.and(List.of(request.filter(), filter))),
+                    file),
+            context,
+            maxHeapBytes);
   }
 
   Optional<Batch> aggregateLiveRows(

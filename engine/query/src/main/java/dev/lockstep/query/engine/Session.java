@@ -110,13 +110,16 @@ final class Session implements InternalSession {
 
   @Override
   public Optional<Batch> aggregateFile(
-      Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) { return sources.aggregateFile(table, file, filter, rollup, maxHeapBytes); }
+      Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) {
+    return sources.aggregateFile(table, file, filter, rollup, maxHeapBytes);
+  }
 
-@Override
-public BatchSource openUntouchedGroups(Table table, TableSchema schema, DataFile partial, Filter touched) {
- accessPolicy.checkUnrestricted("an internal scan");
- return sources.openUntouchedGroups(table, schema, partial, touched);
-}
+  @Override
+  public BatchSource openUntouchedGroups(
+      Table table, TableSchema schema, DataFile partial, Filter touched) {
+    accessPolicy.checkUnrestricted("an internal scan");
+    return sources.openUntouchedGroups(table, schema, partial, touched);
+  }
 
   @Override
   public Optional<Batch> aggregateLiveRows(

@@ -7,7 +7,6 @@ import java.util.List;
 /** A hash index of the rows of one segment by some of its columns. NULL equals NULL. Immutable. */
 public final class KeyIndex {
   public static final int NO_ROW = -1;
-  
 
   private final HashedKeys keys;
   private final int[] hashes;
@@ -20,8 +19,8 @@ public final class KeyIndex {
 
   public KeyIndex(List<DecodedColumn> keyColumns, int rowCount) {
     keys = new HashedKeys(keyColumns, rowCount);
-hashes = keys.hashes;
-firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
+    hashes = keys.hashes;
+    firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
     int[] duplicates = {};
     for (int row = 0; row < hashes.length; row++) {
       int bucket = findBucket(this, row);
@@ -35,10 +34,10 @@ firstRows = createRowArray(IntMath.ceilingPowerOfTwo(2 * hashes.length));
   }
 
   public HashedKeys getKeys() {
-return keys;
-}
+    return keys;
+  }
 
-private static int[] createRowArray(int length) {
+  private static int[] createRowArray(int length) {
     int[] rows = new int[length];
     Arrays.fill(rows, NO_ROW);
     return rows;
@@ -81,8 +80,8 @@ private static int[] createRowArray(int length) {
   public void addMatchingRows(KeyIndex other, RowSet ignoredRows, RowSet.Builder rows) {
     boolean bothHaveDuplicates = nextRows.length > 0 && other.nextRows.length > 0;
     boolean testsRange = keys.hasIntegerRange() && other.keys.hasIntegerRange();
-long probeCount = testsRange ? keys.estimateRowsInRange(other.keys) : other.hashes.length;
-if (bothHaveDuplicates || hashes.length - rows.getRowCount() < probeCount) {
+    long probeCount = testsRange ? keys.estimateRowsInRange(other.keys) : other.hashes.length;
+    if (bothHaveDuplicates || hashes.length - rows.getRowCount() < probeCount) {
       for (int row = 0; row < hashes.length; row++) {
         int otherRow = rows.contains(row) ? NO_ROW : other.findRow(this, row);
         if (otherRow != NO_ROW && !ignoredRows.contains(otherRow)) {
@@ -92,11 +91,12 @@ if (bothHaveDuplicates || hashes.length - rows.getRowCount() < probeCount) {
       return;
     }
     for (int otherRow = 0; otherRow < other.hashes.length; otherRow++) {
-      // Sealed files divide a table by key, so most of the random keys of a commit are outside each.
-if ((testsRange && !keys.isInRange(other.keys, otherRow)) || ignoredRows.contains(otherRow)) {
-continue;
-}
-int row = findRow(other, otherRow);
+      // Sealed files divide a table by key, so most of the random keys of a commit are outside
+      // each.
+      if ((testsRange && !keys.isInRange(other.keys, otherRow)) || ignoredRows.contains(otherRow)) {
+        continue;
+      }
+      int row = findRow(other, otherRow);
       for (; row != NO_ROW; row = nextRows.length == 0 ? NO_ROW : nextRows[row]) {
         rows.addRow(row);
       }

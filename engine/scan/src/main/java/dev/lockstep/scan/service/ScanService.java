@@ -1,16 +1,16 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.filter.Filter;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -208,11 +208,12 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /** See {@link LiveRowScan#openUntouchedGroups}. */
-public Scan openUntouchedGroups(ScanContext context, Table table, TableSchema schema, DataFile partial, Filter touched) {
- return LiveRowScan.openUntouchedGroups(context, index, table, schema, partial, touched);
-}
+  public Scan openUntouchedGroups(
+      ScanContext context, Table table, TableSchema schema, DataFile partial, Filter touched) {
+    return LiveRowScan.openUntouchedGroups(context, index, table, schema, partial, touched);
+  }
 
-/** Returns, for each of {@code files}, the positions of the rows that are not live. */
+  /** Returns, for each of {@code files}, the positions of the rows that are not live. */
   public List<RoaringBitmap> findDeletedPositions(
       ScanContext context, Table table, List<FileEntry> files) {
     TableView view = openReservedView(context, table);

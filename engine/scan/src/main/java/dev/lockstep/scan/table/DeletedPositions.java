@@ -55,7 +55,7 @@ public final class DeletedPositions {
                 .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
                 .toList());
     deletions.resolveKeysTogether(files);
-List<RoaringBitmap> positionsByFile = new ArrayList<>();
+    List<RoaringBitmap> positionsByFile = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
     for (ScanEntry file : files) {
       positionsByFile.add(new RoaringBitmap());
@@ -80,7 +80,9 @@ List<RoaringBitmap> positionsByFile = new ArrayList<>();
         change.getDeleteFilter().collectColumns(target.segment, columns);
       } else if (view.getPrimaryKey().isEmpty()) {
         change.getFile().columnIds().forEach(id -> columns.add(new ColumnRef(id, /* scale= */ 0)));
-      } else if (deletions.findReplacedPositions(target.entry) == null) { columns.addAll(view.getPrimaryKey()); }
+      } else if (deletions.findReplacedPositions(target.entry) == null) {
+        columns.addAll(view.getPrimaryKey());
+      }
     }
     return target.segment.listRequiredRanges(List.copyOf(columns));
   }

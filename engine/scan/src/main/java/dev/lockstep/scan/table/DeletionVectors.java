@@ -1,8 +1,6 @@
 package dev.lockstep.scan.table;
 
-import org.roaringbitmap.RoaringBitmap;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -29,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Merge-on-read. A row is deleted if a newer entry has its key, equals it on the columns of an
@@ -45,9 +45,9 @@ public final class DeletionVectors {
   private static final long MAX_EAGER_CHANGE_ROWS = 500_000;
 
   /** With fewer rows in the newer files, the cached key indexes of their segments are as fast. */
-private static final long MIN_SHARED_CHANGE_ROWS = 4_096;
+  private static final long MIN_SHARED_CHANGE_ROWS = 4_096;
 
-private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
+  private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
   private static final int MAX_CONCURRENT_LOADS = 32;
 
   /** Testing this many pairs of a row and a change is cheap enough to repeat in every scan. */
@@ -67,7 +67,7 @@ private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
   private final @Nullable RejectedRows rejectedRows;
   private final MergedPredicates predicates = new MergedPredicates();
   private volatile @Nullable Relevance relevance;
-private volatile Supplier<Map<Long, RoaringBitmap>> replacedPositions = Map::of;
+  private volatile Supplier<Map<Long, RoaringBitmap>> replacedPositions = Map::of;
 
   /** Counts against the cache, which may evict it during the scan. */
   private final CacheSlot<NewestKeys> newestKeysSlot;
@@ -80,23 +80,25 @@ private volatile Supplier<Map<Long, RoaringBitmap>> replacedPositions = Map::of;
   }
 
   /** Has the first comparison of keys cover all {@code files}, which are about to be read whole. */
-void resolveKeysTogether(List<ScanEntry> files) {
- if (!view.getPrimaryKey().isEmpty()) {
-  replacedPositions = Suppliers.memoize(() -> ReplacedRows.findPositions(context, view, this, files, MIN_SHARED_CHANGE_ROWS));
- }
-}
+  void resolveKeysTogether(List<ScanEntry> files) {
+    if (!view.getPrimaryKey().isEmpty()) {
+      replacedPositions =
+          Suppliers.memoize(
+              () -> ReplacedRows.findPositions(context, view, this, files, MIN_SHARED_CHANGE_ROWS));
+    }
+  }
 
-/** Shares the result of {@link #resolveKeysTogether} with another pass over the same view. */
-void shareResolvedKeys(DeletionVectors other) {
- other.replacedPositions = replacedPositions;
-}
+  /** Shares the result of {@link #resolveKeysTogether} with another pass over the same view. */
+  void shareResolvedKeys(DeletionVectors other) {
+    other.replacedPositions = replacedPositions;
+  }
 
-/** Returns null unless {@link #resolveKeysTogether} covers {@code entry}. It may block. */
-@Nullable RoaringBitmap findReplacedPositions(ScanEntry entry) {
- return replacedPositions.get().get(entry.getEntry().id());
-}
+  /** Returns null unless {@link #resolveKeysTogether} covers {@code entry}. It may block. */
+  @Nullable RoaringBitmap findReplacedPositions(ScanEntry entry) {
+    return replacedPositions.get().get(entry.getEntry().id());
+  }
 
-/** Frees what only further calls on this instance could use. */
+  /** Frees what only further calls on this instance could use. */
   public void releaseMemory() {
     newestKeysSlot.clear();
   }
@@ -417,11 +419,11 @@ void shareResolvedKeys(DeletionVectors other) {
       predicates.applyPredicates(context, segment, predicateDeletes, deleted);
     }
     RoaringBitmap replaced = fileChanges.isEmpty() ? null : findReplacedPositions(entry);
- if (replaced != null) {
-  deleted.addRows(StoredVectors.selectRows(replaced, segment));
-  fileChanges.removeIf(change -> !change.equals(entry));
- }
- applyFiles(entry, segment, fileChanges, filter, deleted);
+    if (replaced != null) {
+      deleted.addRows(StoredVectors.selectRows(replaced, segment));
+      fileChanges.removeIf(change -> !change.equals(entry));
+    }
+    applyFiles(entry, segment, fileChanges, filter, deleted);
     return deleted.build();
   }
 
@@ -460,7 +462,8 @@ void shareResolvedKeys(DeletionVectors other) {
     }
     if (newestKeys != null && hasMergedChange) {
       newestKeys.addReplacedRows(
-          segment.loadKeyIndex(context, view.getPrimaryKey()).getKeys(), entry.getEntry().sequence(),
+          segment.loadKeyIndex(context, view.getPrimaryKey()).getKeys(),
+          entry.getEntry().sequence(),
           deleted);
     }
   }

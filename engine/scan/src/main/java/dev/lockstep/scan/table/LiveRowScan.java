@@ -1,15 +1,15 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.Table;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
@@ -100,9 +100,9 @@ public final class LiveRowScan implements Scan {
 
   public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
     this(context, view, request, new AtomicReference<@Nullable Filter>(request.filter()));
- if (request.entries() != null && request.filter().isAll() && view.findExclusion() == null) {
-  deletions.resolveKeysTogether(root.entries());
- }
+    if (request.entries() != null && request.filter().isAll() && view.findExclusion() == null) {
+      deletions.resolveKeysTogether(root.entries());
+    }
   }
 
   private LiveRowScan(
@@ -143,16 +143,27 @@ public final class LiveRowScan implements Scan {
   }
 
   /** Scans the groups in {@code partial}, which has {@code schema}, that fail {@code touched}. */
-public static LiveRowScan openUntouchedGroups(ScanContext context, IndexCache index, Table table, TableSchema schema, DataFile partial, Filter touched) {
- FileEntry entry = new FileEntry(0, 0, 0, 0, new EntryContent.Rows(partial));
- TableView view = index.openEmptyView(table).replaceEntries(schema, List.of());
- return new LiveRowScan(context,
-   view.withExclusion(new TouchedGroups(context, Map.of(entry.id(), view.compileFilter(touched)), /* keepsMatches= */ false)),
-   ScanRequest.of(table, schema.columns(), Filter.all()).withEntries(List.of(entry)));
-}
+  public static LiveRowScan openUntouchedGroups(
+      ScanContext context,
+      IndexCache index,
+      Table table,
+      TableSchema schema,
+      DataFile partial,
+      Filter touched) {
+    FileEntry entry = new FileEntry(0, 0, 0, 0, new EntryContent.Rows(partial));
+    TableView view = index.openEmptyView(table).replaceEntries(schema, List.of());
+    return new LiveRowScan(
+        context,
+        view.withExclusion(
+            new TouchedGroups(
+                context,
+                Map.of(entry.id(), view.compileFilter(touched)),
+                /* keepsMatches= */ false)),
+        ScanRequest.of(table, schema.columns(), Filter.all()).withEntries(List.of(entry)));
+  }
 
-/**
- * Reports each {@link #splitByRollup}, with the files that {@link CachedPartials} could cover.
+  /**
+   * Reports each {@link #splitByRollup}, with the files that {@link CachedPartials} could cover.
    */
   public void setRollupListener(BiConsumer<RollupRequest, List<ScanEntry>> listener) {
     rollupListener = listener;
@@ -391,7 +402,7 @@ public static LiveRowScan openUntouchedGroups(ScanContext context, IndexCache in
             entries == null ? root : selectRoot(view, passRequest),
             uncountedFilter);
     deletions.shareResolvedKeys(pass.deletions);
-pass.queue.narrowFilter(queue.getFilter());
+    pass.queue.narrowFilter(queue.getFilter());
     if (isReadInFull) {
       pass.expectFullRead();
     }

@@ -1,9 +1,10 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.table.DeletionVector;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.HashedKeys;
@@ -21,7 +22,9 @@ import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds the rows of some files whose keys occur in newer files, for all of them at once. It indexes as many newer keys as fit in memory, and looks each row up once for each such index, instead of once for each newer segment. See journal/replaced-keys.md. Not thread-safe.
+ * Finds the rows of some files whose keys occur in newer files, for all of them at once. It indexes
+ * as many newer keys as fit in memory, and looks each row up once for each such index, instead of
+ * once for each newer segment. See journal/replaced-keys.md. Not thread-safe.
  */
 final class ReplacedRows {
   private static final int SEGMENTS_PER_LOAD = 64;
@@ -52,17 +55,33 @@ final class ReplacedRows {
     this.view = view;
     this.deletions = deletions;
     this.key = view.getPrimaryKey();
-    this.maxIndexBytes = Math.clamp(view.getStore().getMemoryBudget().getCapacityBytes() / 4, MIN_INDEX_BYTES, MAX_INDEX_BYTES);
+    this.maxIndexBytes =
+        Math.clamp(
+            view.getStore().getMemoryBudget().getCapacityBytes() / 4,
+            MIN_INDEX_BYTES,
+            MAX_INDEX_BYTES);
     this.indexSlot = new CacheSlot<>(view.getStore().getMemoryBudget());
   }
 
   /**
-   * Returns the positions of the replaced rows by entry id, or nothing if the newer files have fewer than {@code minChangeRowCount} rows.
+   * Returns the positions of the replaced rows by entry id, or nothing if the newer files have
+   * fewer than {@code minChangeRowCount} rows.
    */
-  static Map<Long, RoaringBitmap> findPositions(ScanContext context, TableView view, DeletionVectors deletions, List<ScanEntry> targets, long minChangeRowCount) {
+  static Map<Long, RoaringBitmap> findPositions(
+      ScanContext context,
+      TableView view,
+      DeletionVectors deletions,
+      List<ScanEntry> targets,
+      long minChangeRowCount) {
     ReplacedRows finder = new ReplacedRows(context, view, deletions);
-    targets.stream().filter(target -> target.getRowCount() <= DeletionVector.MAX_FILE_ROW_COUNT && target.hasExactRowCount()).forEach(finder::addTarget);
-    if (finder.targetsByChange.keySet().stream().mapToLong(ScanEntry::getRowCount).sum() < minChangeRowCount) {
+    targets.stream()
+        .filter(
+            target ->
+                target.getRowCount() <= DeletionVector.MAX_FILE_ROW_COUNT
+                    && target.hasExactRowCount())
+        .forEach(finder::addTarget);
+    if (finder.targetsByChange.keySet().stream().mapToLong(ScanEntry::getRowCount).sum()
+        < minChangeRowCount) {
       return Map.of();
     }
     try {
@@ -90,15 +109,24 @@ final class ReplacedRows {
   }
 
   private List<ScanEntry> listTargets(SegmentSplit change) {
-    return requireNonNull(targetsByChange.get(change.entry())).stream().filter(target -> DeletionVectors.mayShareKey(key, target, change)).toList();
+    return requireNonNull(targetsByChange.get(change.entry())).stream()
+        .filter(target -> DeletionVectors.mayShareKey(key, target, change))
+        .toList();
   }
 
   private List<SegmentSplit> listSegments(Collection<ScanEntry> files) {
     List<SegmentSplit> splits = new ArrayList<>();
     for (List<ScanEntry> batch : Iterables.partition(files, SEGMENTS_PER_LOAD)) {
-      view.getStore().loadRanges(context, batch.stream().flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream()).toList());
+      view.getStore()
+          .loadRanges(
+              context,
+              batch.stream()
+                  .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
+                  .toList());
       for (ScanEntry file : batch) {
-        file.getHandle().loadSegments(context, view.getSchema().columns()).forEach(segment -> splits.add(new SegmentSplit(file, segment)));
+        file.getHandle()
+            .loadSegments(context, view.getSchema().columns())
+            .forEach(segment -> splits.add(new SegmentSplit(file, segment)));
       }
     }
     return splits;
@@ -107,11 +135,22 @@ final class ReplacedRows {
   /** Caches no column, because each is read once. */
   private void visitKeys(List<SegmentSplit> splits, BiConsumer<SegmentSplit, HashedKeys> visitor) {
     for (List<SegmentSplit> batch : Lists.partition(splits, SEGMENTS_PER_LOAD)) {
-      view.getStore().loadRanges(context, batch.stream().flatMap(split -> split.segment().listRequiredRanges(key).stream()).toList());
+      view.getStore()
+          .loadRanges(
+              context,
+              batch.stream()
+                  .flatMap(split -> split.segment().listRequiredRanges(key).stream())
+                  .toList());
       for (SegmentSplit split : batch) {
         context.checkActive();
         Segment segment = split.segment();
-        visitor.accept(split, new HashedKeys(key.stream().map(column -> segment.loadColumn(context, column, /* retains= */ false)).toList(), segment.getRowCount()));
+        visitor.accept(
+            split,
+            new HashedKeys(
+                key.stream()
+                    .map(column -> segment.loadColumn(context, column, /* retains= */ false))
+                    .toList(),
+                segment.getRowCount()));
       }
     }
   }
@@ -121,19 +160,37 @@ final class ReplacedRows {
       probeIndex();
     }
     indexSlot.set(true, index.computeByteCountWith(keys));
-    index.addKeys(keys, deletions.findIgnoredRows(change.entry(), change.segment()), change.entry().getEntry().sequence());
-    listTargets(change).forEach(target -> changesByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(change.segment()));
+    index.addKeys(
+        keys,
+        deletions.findIgnoredRows(change.entry(), change.segment()),
+        change.entry().getEntry().sequence());
+    listTargets(change)
+        .forEach(
+            target ->
+                changesByTarget
+                    .computeIfAbsent(target, _ -> new ArrayList<>())
+                    .add(change.segment()));
   }
 
   /** Looks up the rows that the indexed keys may replace, and empties the index. */
   private void probeIndex() {
     List<SegmentSplit> targets = listSegments(changesByTarget.keySet());
-    targets.removeIf(target -> !Iterables.any(requireNonNull(changesByTarget.get(target.entry())), change -> DeletionVectors.mayShareKey(key, target, change)));
-    visitKeys(targets, (target, keys) -> {
-      RowSet.Builder replaced = new RowSet.Builder(RowSet.EMPTY, target.segment().getRowCount());
-      index.addReplacedRows(keys, target.entry().getEntry().sequence(), replaced);
-      StoredVectors.addPositions(replaced.build(), target.segment(), requireNonNull(positionsByEntryId.get(target.entry().getEntry().id())));
-    });
+    targets.removeIf(
+        target ->
+            !Iterables.any(
+                requireNonNull(changesByTarget.get(target.entry())),
+                change -> DeletionVectors.mayShareKey(key, target, change)));
+    visitKeys(
+        targets,
+        (target, keys) -> {
+          RowSet.Builder replaced =
+              new RowSet.Builder(RowSet.EMPTY, target.segment().getRowCount());
+          index.addReplacedRows(keys, target.entry().getEntry().sequence(), replaced);
+          StoredVectors.addPositions(
+              replaced.build(),
+              target.segment(),
+              requireNonNull(positionsByEntryId.get(target.entry().getEntry().id())));
+        });
     changesByTarget.clear();
     index = new MergedKeyIndex();
   }

@@ -1,10 +1,8 @@
 package dev.lockstep.scan.table;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
-import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.filter.RowPredicate;
+import com.google.common.collect.Lists;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.cache.CacheSlot;
@@ -132,10 +130,14 @@ final class RollupCoverage {
   }
 
   private Optional<CompiledFilter> findTouchedGroups(List<ScanEntry> changes) {
- return PartialAggregate.findTouchedGroups(Lists.transform(changes, ScanEntry::getEntry), view.getSchema(), rollup.groupedColumnIds()).map(view::compileFilter);
-}
+    return PartialAggregate.findTouchedGroups(
+            Lists.transform(changes, ScanEntry::getEntry),
+            view.getSchema(),
+            rollup.groupedColumnIds())
+        .map(view::compileFilter);
+  }
 
-private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
+  private boolean removesOnlyWholeGroups(Collection<ScanEntry> changes) {
     return Iterables.all(changes, this::removesWholeGroups);
   }
 }

@@ -1,7 +1,5 @@
 package dev.lockstep.scan.table;
 
-import org.roaringbitmap.ImmutableBitmapDataProvider;
-import org.roaringbitmap.RoaringBitmap;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanContext;
@@ -13,7 +11,9 @@ import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import org.roaringbitmap.ImmutableBitmapDataProvider;
 import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
@@ -65,11 +65,11 @@ final class StoredVectors {
   }
 
   static void addPositions(RowSet rows, Segment segment, RoaringBitmap positions) {
- int firstPosition = Math.toIntExact(segment.getFirstPosition());
- rows.toBitSet().stream().forEach(row -> positions.add(firstPosition + row));
-}
+    int firstPosition = Math.toIntExact(segment.getFirstPosition());
+    rows.toBitSet().stream().forEach(row -> positions.add(firstPosition + row));
+  }
 
-static RowSet selectRows(ImmutableBitmapDataProvider positions, Segment segment) {
+  static RowSet selectRows(ImmutableBitmapDataProvider positions, Segment segment) {
     int firstPosition = Math.toIntExact(segment.getFirstPosition());
     RowSet.Builder rows = new RowSet.Builder(RowSet.EMPTY, segment.getRowCount());
     PeekableIntIterator iterator = positions.getIntIterator();

@@ -5,8 +5,8 @@ public enum Counter {
   HISTORIES,
   COMMITS,
   COMPACTIONS,
-/** Those that the nodes have written since they started. */
-DELETION_VECTORS,
+  /** Those that the nodes have written since they started. */
+  DELETION_VECTORS,
   /** Results that were compared and equal. */
   EQUAL_RESULTS,
   /** Of the equal results, those with at least one row. */

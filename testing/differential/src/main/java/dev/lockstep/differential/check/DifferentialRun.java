@@ -31,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  * @param minimizeTimeout the time for minimizing each difference
  */
 public record DifferentialRun(
-    long firstSeed, long seedCount, Duration duration, int threadCount, Duration minimizeTimeout, boolean expectsVectors) {
+    long firstSeed,
+    long seedCount,
+    Duration duration,
+    int threadCount,
+    Duration minimizeTimeout,
+    boolean expectsVectors) {
   private static final Map<Counter, Integer> MAX_PERCENTAGES =
       Map.of(
           Counter.JSON_ORDER_REFUSALS, 5,
@@ -92,8 +97,9 @@ public record DifferentialRun(
             return null;
           };
       for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
-        future.get(); }
-counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.countDeletionVectors()));
+        future.get();
+      }
+      counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.countDeletionVectors()));
     }
     return new Summary(failedSeeds.stream().sorted().toList(), counters);
   }

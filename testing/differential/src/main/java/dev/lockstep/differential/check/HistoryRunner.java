@@ -119,10 +119,10 @@ final class HistoryRunner {
         yield Optional.empty();
       }
       case Step.VectorWait() -> {
-dataset.awaitDeletionVector();
-yield Optional.empty();
-}
-case Step.Compaction() -> {
+        dataset.awaitDeletionVector();
+        yield Optional.empty();
+      }
+      case Step.Compaction() -> {
         counters.add(Counter.COMPACTIONS);
         yield dataset.awaitCompaction()
             ? Optional.empty()

@@ -66,20 +66,27 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Returns how many deletion vectors the nodes have written since they started. */
-public long countDeletionVectors() throws IOException, InterruptedException {
-String name = "lockstep_deletion_vectors_total";
- long sum = 0;
- for (URI nodeUrl : nodeUrls) {
-  HttpRequest request = HttpRequest.newBuilder(nodeUrl.resolve("/metrics")).timeout(REQUEST_TIMEOUT).header("Authorization", "Bearer " + token).build();
-  sum += http.send(request, HttpResponse.BodyHandlers.ofLines()).body()
-    .filter(line -> line.startsWith(name + " "))
-    .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
-    .sum();
- }
- return sum;
-}
+  public long countDeletionVectors() throws IOException, InterruptedException {
+    String name = "lockstep_deletion_vectors_total";
+    long sum = 0;
+    for (URI nodeUrl : nodeUrls) {
+      HttpRequest request =
+          HttpRequest.newBuilder(nodeUrl.resolve("/metrics"))
+              .timeout(REQUEST_TIMEOUT)
+              .header("Authorization", "Bearer " + token)
+              .build();
+      sum +=
+          http.send(request, HttpResponse.BodyHandlers.ofLines())
+              .body()
+              .filter(line -> line.startsWith(name + " "))
+              .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+              .sum();
+    }
+    return sum;
+  }
 
-@Override public void close() {
+  @Override
+  public void close() {
     http.shutdownNow();
   }
 }

@@ -25,7 +25,7 @@ public final class ClusterDataset {
   private static final String TRIGGER_TABLE = Step.DATASET + ".compaction_trigger";
   private static final int FILES_PER_COMPACTION = 16;
   private static final Duration VECTOR_TIMEOUT = Duration.ofSeconds(8);
-private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** The Java executor plans no longer statement. */
@@ -135,15 +135,16 @@ private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(90);
   }
 
   /** Returns after {@link #VECTOR_TIMEOUT} if a merge has applied the deletes instead. */
-public void awaitDeletionVector() throws IOException, InterruptedException {
- Stopwatch stopwatch = Stopwatch.createStarted();
- long oldCount = client.countDeletionVectors();
- while (client.countDeletionVectors() == oldCount && stopwatch.elapsed().compareTo(VECTOR_TIMEOUT) < 0) {
-  Thread.sleep(POLL_INTERVAL);
- }
-}
+  public void awaitDeletionVector() throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    long oldCount = client.countDeletionVectors();
+    while (client.countDeletionVectors() == oldCount
+        && stopwatch.elapsed().compareTo(VECTOR_TIMEOUT) < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
 
-private long countTriggerFiles() throws IOException, InterruptedException {
+  private long countTriggerFiles() throws IOException, InterruptedException {
     return sendQuery(Statement.of("SELECT k FROM " + TRIGGER_TABLE), null)
         .requiredAt("/results/0/stats/file_count")
         .asLong();

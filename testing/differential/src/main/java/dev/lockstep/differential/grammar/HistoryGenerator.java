@@ -32,8 +32,11 @@ public final class HistoryGenerator {
     dml = new DmlGenerator(choices, schema, features);
   }
 
-  /** {@code expectsVectors} appends deletes that a small {@code compacted-file-size} turns into vectors. */
-public static List<Step> generateHistory(long seed, boolean expectsVectors) {
+  /**
+   * {@code expectsVectors} appends deletes that a small {@code compacted-file-size} turns into
+   * vectors.
+   */
+  public static List<Step> generateHistory(long seed, boolean expectsVectors) {
     HistoryGenerator generator = new HistoryGenerator(seed);
     generator.addTables(seed % LARGE_TABLE_PERIOD == 0);
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
@@ -51,22 +54,35 @@ public static List<Step> generateHistory(long seed, boolean expectsVectors) {
       generator.addManyGroupQueries();
     }
     if (expectsVectors) {
- generator.schema.listTables().stream().filter(Table::isLarge).findFirst().ifPresent(generator::addVectorDeletes);
-}
-return List.copyOf(generator.steps); }
+      generator.schema.listTables().stream()
+          .filter(Table::isLarge)
+          .findFirst()
+          .ifPresent(generator::addVectorDeletes);
+    }
+    return List.copyOf(generator.steps);
+  }
 
-private void addVectorDeletes(Table table) {
- steps.add(dml.generateBulkInsert(table, /* firstKey= */ 5 * GROWTH_ROW_COUNT, /* rowCount= */ 50_000));
- steps.add(new Step.Compaction());
- for (int remainder = 0; remainder < 3; remainder++) {
-  steps.add(Step.Write.of(Statement.of("DELETE FROM %s WHERE hash(%s) %% 97 = %d".formatted(table.getQualifiedName(), String.join(", ", table.listColumnNames()), remainder))));
-  steps.add(new Step.VectorWait());
-  steps.add(new Step.Read(createContentQuery(table)));
-  steps.add(dml.generateWrite(table));
-RewritableStatements generator = new RewritableStatements(choices, schema, features);
-steps.addAll(choices.generateList(6, 6, () -> generator.generateRead(table)));
- }
-}
+  private void addVectorDeletes(Table table) {
+    steps.add(
+        dml.generateBulkInsert(
+            table, /* firstKey= */ 5 * GROWTH_ROW_COUNT, /* rowCount= */ 50_000));
+    steps.add(new Step.Compaction());
+    for (int remainder = 0; remainder < 3; remainder++) {
+      steps.add(
+          Step.Write.of(
+              Statement.of(
+                  "DELETE FROM %s WHERE hash(%s) %% 97 = %d"
+                      .formatted(
+                          table.getQualifiedName(),
+                          String.join(", ", table.listColumnNames()),
+                          remainder))));
+      steps.add(new Step.VectorWait());
+      steps.add(new Step.Read(createContentQuery(table)));
+      steps.add(dml.generateWrite(table));
+      RewritableStatements generator = new RewritableStatements(choices, schema, features);
+      steps.addAll(choices.generateList(6, 6, () -> generator.generateRead(table)));
+    }
+  }
 
   private void addBulkUploads() {
     for (Table table : schema.listTables().stream().filter(Table::isLarge).toList()) {
@@ -122,7 +138,7 @@ steps.addAll(choices.generateList(6, 6, () -> generator.generateRead(table)));
   }
 
   private void addChange() {
-Table table = choices.pickOne(schema.listTables());
+    Table table = choices.pickOne(schema.listTables());
     if (choices.drawBoolean(22)) {
       List<Table> oldTables = schema.listTables();
       steps.addAll(ddl.generateChange(table));

@@ -72,14 +72,14 @@ public sealed interface Step {
   }
 
   /** Waits, for a limited time, until the cluster has written another deletion vector. */
-record VectorWait() implements Step {
- @Override
- public String toString() {
-  return "-- wait for a deletion vector";
- }
-}
+  record VectorWait() implements Step {
+    @Override
+    public String toString() {
+      return "-- wait for a deletion vector";
+    }
+  }
 
-/** Waits until the cluster has compacted the dataset. */
+  /** Waits until the cluster has compacted the dataset. */
   record Compaction() implements Step {
     @Override
     public String toString() {
