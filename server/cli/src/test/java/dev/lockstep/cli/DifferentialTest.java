@@ -21,9 +21,10 @@ final class DifferentialTest {
 
   @Test
   void clusterAgreesWithDuckDb(@TempDir Path directory) throws Exception {
-    Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 1, SEED_COUNT, /* expectsVectors= */ false);
+    Multiset<Counter> counters =
+        runSeeds(directory, /* firstSeed= */ 1, SEED_COUNT, /* expectsVectors= */ false);
 
-assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
+    assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);
     assertThat(
@@ -31,26 +32,37 @@ assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
         .isLessThan(counters.count(Counter.EQUAL_RESULTS) / 5);
   }
 
-/** Seed 8 has a large table, which these nodes divide into many sealed files. */
-@Test
-void clusterWithDeletionVectorsAgreesWithDuckDb(@TempDir Path directory) throws Exception {
- Multiset<Counter> counters = runSeeds(directory, /* firstSeed= */ 8, /* seedCount= */ 1, /* expectsVectors= */ true);
+  /** Seed 8 has a large table, which these nodes divide into many sealed files. */
+  @Test
+  void clusterWithDeletionVectorsAgreesWithDuckDb(@TempDir Path directory) throws Exception {
+    Multiset<Counter> counters =
+        runSeeds(directory, /* firstSeed= */ 8, /* seedCount= */ 1, /* expectsVectors= */ true);
 
- assertThat(counters.count(Counter.DELETION_VECTORS)).isPositive();
-}
+    assertThat(counters.count(Counter.DELETION_VECTORS)).isPositive();
+  }
 
-private static Multiset<Counter> runSeeds(Path directory, long firstSeed, int seedCount, boolean expectsVectors) throws Exception {
- DifferentialRun run = new DifferentialRun(firstSeed, seedCount, Duration.ofHours(1), seedCount, Duration.ZERO, expectsVectors);
- Queue<String> reproductions = new ConcurrentLinkedQueue<>();
- LocalCluster cluster = LocalCluster.start(directory, ClusterOptions.DEFAULTS.withProcessCounts(1, 1, 1).withNodeOptions(Map.of("disable", "warm_up")).withNodeOptions(expectsVectors ? Map.of("compacted-file-size", "256KiB") : Map.of()));
- DifferentialRun.Summary summary;
- try {
-  summary = run.runSeeds(directory, reproductions::add);
- } finally {
-  cluster.stopAll();
- }
- assertThat(reproductions).isEmpty();
- assertThat(summary.listExceededCounters()).isEmpty();
- return summary.counters();
-}
+  private static Multiset<Counter> runSeeds(
+      Path directory, long firstSeed, int seedCount, boolean expectsVectors) throws Exception {
+    DifferentialRun run =
+        new DifferentialRun(
+            firstSeed, seedCount, Duration.ofHours(1), seedCount, Duration.ZERO, expectsVectors);
+    Queue<String> reproductions = new ConcurrentLinkedQueue<>();
+    LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            ClusterOptions.DEFAULTS
+                .withProcessCounts(1, 1, 1)
+                .withNodeOptions(Map.of("disable", "warm_up"))
+                .withNodeOptions(
+                    expectsVectors ? Map.of("compacted-file-size", "256KiB") : Map.of()));
+    DifferentialRun.Summary summary;
+    try {
+      summary = run.runSeeds(directory, reproductions::add);
+    } finally {
+      cluster.stopAll();
+    }
+    assertThat(reproductions).isEmpty();
+    assertThat(summary.listExceededCounters()).isEmpty();
+    return summary.counters();
+  }
 }

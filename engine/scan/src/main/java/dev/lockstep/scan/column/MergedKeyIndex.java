@@ -5,9 +5,15 @@ import dev.lockstep.format.table.MergeRule;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The highest sequence of each key among several segments. Not thread-safe. */
+/**
+ * The highest sequence of each key among several segments. {@link #addKeys} needs exclusive access.
+ */
 public final class MergedKeyIndex {
-  private static final int BYTES_PER_BUCKET = 3 * Integer.BYTES;
+  // The fields of a bucket are adjacent, so that a lookup has one cache miss.
+  private static final int SOURCE_NUMBER = 0;
+  private static final int HASH = 1;
+  private static final int ROW = 2;
+  private static final int FIELD_COUNT = 3;
 
   private record Source(HashedKeys keys, long sequence) {}
 
@@ -15,88 +21,113 @@ public final class MergedKeyIndex {
   private long sourceBytes;
   private int keyCount;
 
-  // Open addressing. A bucket holds the newest row of a key, and is empty if its number is zero.
-  private int[] sourceNumbers = new int[1];
-  private int[] rows = new int[1];
-  private int[] hashes = new int[1];
+  /** Open addressing. A bucket has the newest row of a key, or a source number of zero. */
+  private int[] buckets = new int[FIELD_COUNT];
+
+  private int bucketCount = 1;
 
   public void addKeys(HashedKeys keys, RowSet ignoredRows, long sequence) {
     sources.add(new Source(keys, sequence));
     sourceBytes += keys.getByteCount();
-    if (countBucketsWith(keys) > rows.length) {
+    if (countBucketsWith(keys) > bucketCount) {
       resizeTable(countBucketsWith(keys));
     }
-    for (int row = 0; row < keys.hashes.length; row++) {
-      if (ignoredRows.contains(row)) {
-        continue;
-      }
-      int bucket = findBucket(keys, row);
-      if (sourceNumbers[bucket] == 0) {
+    for (int block = 0; block * PackedCodes.BLOCK_ROWS < keys.hashes.length; block++) {
+      long rows = RowSet.getFullMask(block, keys.hashes.length) & ~ignoredRows.getMask(block);
+      long collidingRows = rows & selectUsedBuckets(keys, block);
+      // Either order is right, because the keys of one segment have one sequence.
+      addRows(keys, block, rows & ~collidingRows, sequence);
+      addRows(keys, block, collidingRows, sequence);
+    }
+  }
+
+  private void addRows(HashedKeys keys, int block, long rows, long sequence) {
+    for (long mask = rows; mask != 0; mask &= mask - 1) {
+      int row = block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(mask);
+      int offset = findBucket(keys, row);
+      if (buckets[offset + SOURCE_NUMBER] == 0) {
         keyCount++;
-      } else if (!MergeRule.supersedes(sequence, getSource(bucket).sequence)) {
+      } else if (!MergeRule.supersedes(sequence, getSource(offset).sequence)) {
         continue;
       }
-      sourceNumbers[bucket] = sources.size();
-      rows[bucket] = row;
-      hashes[bucket] = keys.hashes[row];
+      buckets[offset + SOURCE_NUMBER] = sources.size();
+      buckets[offset + HASH] = keys.hashes[row];
+      buckets[offset + ROW] = row;
     }
   }
 
   /** Adds the rows of {@code target} whose keys have a sequence above {@code sequence}. */
   public void addReplacedRows(HashedKeys target, long sequence, RowSet.Builder replaced) {
-    for (int row = 0; row < target.hashes.length; row++) {
-      if (!replaced.contains(row)) {
-        int bucket = findBucket(target, row);
-        if (sourceNumbers[bucket] != 0
-            && MergeRule.supersedes(getSource(bucket).sequence, sequence)) {
+    for (int block = 0; block * PackedCodes.BLOCK_ROWS < target.hashes.length; block++) {
+      long mask = selectUsedBuckets(target, block) & ~replaced.getMask(block);
+      for (; mask != 0; mask &= mask - 1) {
+        int row = block * PackedCodes.BLOCK_ROWS + Long.numberOfTrailingZeros(mask);
+        int offset = findBucket(target, row);
+        if (buckets[offset + SOURCE_NUMBER] != 0
+            && MergeRule.supersedes(getSource(offset).sequence, sequence)) {
           replaced.addRow(row);
         }
       }
     }
   }
 
+  /**
+   * Returns the rows of {@code block} whose first bucket is in use. No branch depends on a load, so
+   * the cache misses overlap, and the lookups that follow have none.
+   */
+  private long selectUsedBuckets(HashedKeys keys, int block) {
+    int firstRow = block * PackedCodes.BLOCK_ROWS;
+    int endRow = Math.min(keys.hashes.length, firstRow + PackedCodes.BLOCK_ROWS);
+    long mask = 0;
+    for (int row = firstRow; row < endRow; row++) {
+      int sourceNumber =
+          buckets[FIELD_COUNT * (keys.hashes[row] & (bucketCount - 1)) + SOURCE_NUMBER];
+      mask |= (long) (-sourceNumber >>> (Integer.SIZE - 1)) << row;
+    }
+    return mask;
+  }
+
   /** Returns the size after {@link #addKeys}, with the keys, which this index keeps in memory. */
   public long computeByteCountWith(HashedKeys keys) {
-    return sourceBytes + keys.getByteCount() + (long) BYTES_PER_BUCKET * countBucketsWith(keys);
+    return sourceBytes
+        + keys.getByteCount()
+        + (long) Integer.BYTES * FIELD_COUNT * countBucketsWith(keys);
   }
 
   private int countBucketsWith(HashedKeys keys) {
     int maxKeyCount = keyCount + keys.hashes.length;
-    return Math.max(rows.length, IntMath.ceilingPowerOfTwo(maxKeyCount + maxKeyCount / 2 + 1));
+    return Math.max(bucketCount, IntMath.ceilingPowerOfTwo(maxKeyCount + maxKeyCount / 2 + 1));
   }
 
-  private Source getSource(int bucket) {
-    return sources.get(sourceNumbers[bucket] - 1);
+  private Source getSource(int offset) {
+    return sources.get(buckets[offset + SOURCE_NUMBER] - 1);
   }
 
+  /** Returns the offset of the bucket that has the key of {@code row}, or else of an empty one. */
   private int findBucket(HashedKeys keys, int row) {
     int hash = keys.hashes[row];
-    int mask = rows.length - 1;
+    int mask = bucketCount - 1;
     for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
-      if (sourceNumbers[bucket] == 0
-          || (hashes[bucket] == hash
-              && getSource(bucket).keys.hasEqualKey(rows[bucket], keys.columns, row))) {
-        return bucket;
+      int offset = FIELD_COUNT * bucket;
+      if (buckets[offset + SOURCE_NUMBER] == 0
+          || (buckets[offset + HASH] == hash
+              && getSource(offset).keys.hasEqualKey(buckets[offset + ROW], keys.columns, row))) {
+        return offset;
       }
     }
   }
 
-  private void resizeTable(int bucketCount) {
-    int[] oldSourceNumbers = sourceNumbers;
-    int[] oldRows = rows;
-    int[] oldHashes = hashes;
-    sourceNumbers = new int[bucketCount];
-    rows = new int[bucketCount];
-    hashes = new int[bucketCount];
-    for (int oldBucket = 0; oldBucket < oldRows.length; oldBucket++) {
-      if (oldSourceNumbers[oldBucket] != 0) {
-        int bucket = oldHashes[oldBucket] & (bucketCount - 1);
-        while (sourceNumbers[bucket] != 0) {
+  private void resizeTable(int newBucketCount) {
+    int[] oldBuckets = buckets;
+    buckets = new int[FIELD_COUNT * newBucketCount];
+    bucketCount = newBucketCount;
+    for (int oldOffset = 0; oldOffset < oldBuckets.length; oldOffset += FIELD_COUNT) {
+      if (oldBuckets[oldOffset + SOURCE_NUMBER] != 0) {
+        int bucket = oldBuckets[oldOffset + HASH] & (bucketCount - 1);
+        while (buckets[FIELD_COUNT * bucket + SOURCE_NUMBER] != 0) {
           bucket = (bucket + 1) & (bucketCount - 1);
         }
-        sourceNumbers[bucket] = oldSourceNumbers[oldBucket];
-        rows[bucket] = oldRows[oldBucket];
-        hashes[bucket] = oldHashes[oldBucket];
+        System.arraycopy(oldBuckets, oldOffset, buckets, FIELD_COUNT * bucket, FIELD_COUNT);
       }
     }
   }

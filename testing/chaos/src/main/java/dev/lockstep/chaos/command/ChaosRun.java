@@ -71,7 +71,7 @@ final class ChaosRun {
   private void injectFaults(FaultRunner faults, List<FaultKind> kinds) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed);
     List<FaultKind> round = new ArrayList<>();
-CounterTotal vectors = new CounterTotal(faults.getAdmin(), "lockstep_deletion_vectors_total");
+    CounterTotal vectors = new CounterTotal(faults.getAdmin(), "lockstep_deletion_vectors_total");
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     Thread.sleep(FaultRunner.FAULT_INTERVAL);
     while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, load.duration)) {
@@ -80,8 +80,10 @@ CounterTotal vectors = new CounterTotal(faults.getAdmin(), "lockstep_deletion_ve
         Collections.shuffle(round, random);
       }
       faults.runFault(round.removeLast(), random);
-vectors.readNodes(); }
-faults.printProgress("compaction wrote at least %d deletion vectors".formatted(vectors.getTotal()));
+      vectors.readNodes();
+    }
+    faults.printProgress(
+        "compaction wrote at least %d deletion vectors".formatted(vectors.getTotal()));
   }
 
   private static void crashCluster(LocalCluster cluster) throws IOException, InterruptedException {

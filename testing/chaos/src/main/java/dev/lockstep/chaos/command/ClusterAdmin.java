@@ -185,10 +185,10 @@ final class ClusterAdmin implements AutoCloseable {
   }
 
   List<URI> listNodeUrls() {
-return cluster.getNodeUrls();
-}
+    return cluster.getNodeUrls();
+  }
 
-long readMetric(URI node, String name) throws IOException, InterruptedException {
+  long readMetric(URI node, String name) throws IOException, InterruptedException {
     String prefix = name + " ";
     String metrics =
         sendRequest(

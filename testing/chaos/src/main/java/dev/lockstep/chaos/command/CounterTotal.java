@@ -1,10 +1,10 @@
 package dev.lockstep.chaos.command;
 
-import java.util.NoSuchElementException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NoSuchElementException;
 
 /** A lower bound for the sum of one counter of all nodes, which a restart resets. */
 final class CounterTotal {
