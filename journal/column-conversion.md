@@ -12,4 +12,7 @@ keep their bytes. An integer and its double, or decimals of two scales, have dif
 Only the last was built. Its cost grows with the table, and it conflicts with every concurrent write, so it does not suit terabytes under ingest. Those need the second option, which belongs
 with field ids for nested types, once the scan and compaction find a file's columns in one place.
 
+The first version copied the rows with `SELECT *`, which dropped the hidden import ids, so an imported file could be imported a second time. A tester (a model) found that before any release.
+The copy now reads the stored rows as compaction does (`ForeignFilesTest.refusesToImportAFileAgainAfterAConversionOfItsColumn`).
+
 Losslessness is checked by value, not by type: `BIGINT` to `DOUBLE` is what users need, and nearly all such columns fit.

@@ -156,6 +156,30 @@ class ForeignFilesTest extends WarehouseTestBase {
   }
 
   @Test
+  void refusesToImportAFileAgainAfterAConversionOfItsColumn() throws Exception {
+    createTables("id BIGINT");
+    putObjects("a.parquet");
+    warehouse.commit(BaseVersion.OMITTED, createImport("a.parquet"));
+    warehouse.execute(
+        "INSERT INTO fleet.imported VALUES (2)", "ALTER TABLE fleet.imported ALTER id TYPE DOUBLE");
+
+    for (int round = 0; round < 2; round++) {
+      warehouse
+          .assertRefused(
+              ErrorCode.INVALID_REQUEST,
+              () -> warehouse.commit(BaseVersion.OMITTED, createImport("a.parquet")))
+          .contains("already has rows");
+      warehouse.execute("INSERT INTO fleet.imported VALUES (3)");
+      warehouse.compactUntilIdle(
+          warehouse.createCompactor(), IMPORTED.toString(), warehouse.getLatestVersion());
+    }
+    warehouse.execute("DELETE FROM fleet.imported WHERE id = 1");
+    warehouse.commit(BaseVersion.OMITTED, createImport("a.parquet"));
+
+    assertThat(readTable(IMPORTED.toString())).containsExactly("1.0", "2.0", "3.0", "3.0");
+  }
+
+  @Test
   void importsListedFilesOfASparkStream() throws Exception {
     createTables("id BIGINT");
     putObjects("stream/_spark_metadata/0", "stream/day/a.parquet");

@@ -20,8 +20,8 @@ import dev.lockstep.query.StatementDescription;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DdlStatement.CreateMode;
-import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
 import java.util.Optional;
@@ -215,12 +215,11 @@ public final class DdlExecutor {
       BoundTable table, TableSchema schema, ColumnConversion conversion) {
     conversion.checkLossless(workspace, table);
     QueryContext previousContext = workspace.getQueryContext();
-    var _ =
-        new DmlExecutor(workspace)
-            .insertQueryResult(
-                replaceTable(table.name(), schema),
-                SqlFragment.parse("SELECT * FROM " + table.name().toSql()),
-                previousContext);
+    Table previous = workspace.getSnapshot().getTable(table.name());
+    BoundTable converted = replaceTable(table.name(), schema);
+    try (TableSession session = workspace.openSession(converted, previousContext)) {
+      workspace.addRows(converted.toTarget(), session.stageCopy(previous));
+    }
     return workspace.resolveTable(table.name());
   }
 

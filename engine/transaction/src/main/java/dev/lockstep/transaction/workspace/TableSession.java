@@ -15,6 +15,8 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.query.InternalSession;
@@ -339,10 +341,27 @@ public final class TableSession implements AutoCloseable {
 
   /** Stages {@code columns} of {@code relation}, which is deterministic and has unique keys. */
   public List<StagedFile> stageRelation(String relation, List<Column> columns) {
+    return stageRows(relation, columns, table.schema());
+  }
+
+  /**
+   * Stages the live rows of {@code source}, whose columns have the same ids, with this table's
+   * types. Imported rows keep their origin, so that their files cannot be imported again.
+   */
+  public List<StagedFile> stageCopy(Table source) {
+    List<FileEntry> entries = source.listEntries(Filter.all());
+    TableSchema schema = ImportIds.extendSchema(table.schema(), entries);
+    List<Long> importIds = ImportIds.listIds(entries);
+    return stageRows(session.bindLiveRows(source, entries), schema.columns(), schema).stream()
+        .map(staged -> new StagedFile(staged.file().withImportIds(importIds), staged.keyHashes()))
+        .toList();
+  }
+
+  private List<StagedFile> stageRows(String relation, List<Column> columns, TableSchema schema) {
     String select = "SELECT %s FROM ".formatted(listPhysicalNames(columns));
     long rowCount = countRows(relation);
     if (rowCount <= MAX_FILE_ROW_COUNT) {
-      return rowCount == 0 ? List.of() : List.of(stageFile(select + relation, columns));
+      return rowCount == 0 ? List.of() : List.of(stageFile(select + relation, columns, schema));
     }
     String name = "lockstep_rows_" + nameCount++;
     createTemporaryTable(name, relation);
@@ -350,7 +369,7 @@ public final class TableSession implements AutoCloseable {
     for (long start = 0; start < rowCount; start += MAX_FILE_ROW_COUNT) {
       String range =
           " WHERE rowid >= %d AND rowid < %d".formatted(start, start + MAX_FILE_ROW_COUNT);
-      files.add(stageFile(select + name + range, columns));
+      files.add(stageFile(select + name + range, columns, schema));
     }
     long stagedCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
     if (stagedCount != rowCount) {
@@ -359,11 +378,11 @@ public final class TableSession implements AutoCloseable {
     return files;
   }
 
-  private StagedFile stageFile(String sql, List<Column> columns) {
+  private StagedFile stageFile(String sql, List<Column> columns, TableSchema schema) {
     try {
       Stager stager = workspace.getStager();
       LocalFile file = session.copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT).file();
-      return workspace.runLoad(() -> stager.adoptFile(table.schema(), file));
+      return workspace.runLoad(() -> stager.adoptFile(schema, file));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }
