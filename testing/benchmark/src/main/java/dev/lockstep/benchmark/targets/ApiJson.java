@@ -1,9 +1,6 @@
 package dev.lockstep.benchmark.targets;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,9 +15,8 @@ import dev.lockstep.benchmark.data.Statement;
 import dev.lockstep.benchmark.data.TableShape;
 import dev.lockstep.benchmark.data.TableSpec;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,9 +29,6 @@ import java.util.stream.Stream;
 public final class ApiJson {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-  private static final JsonFactory ROW_FACTORY =
-      JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
-  private static final String TIME_PATTERN = "0000-00-00T00:00:00.000000";
 
   private ApiJson() {}
 
@@ -78,7 +71,7 @@ public final class ApiJson {
   /** With {@code hasParts}, operations name a part after their table instead of listing rows. */
   static ByteSource encodeCommit(Commit commit, boolean hasParts) {
     ChunkedOutputStream output = new ChunkedOutputStream();
-    try (JsonGenerator json = ROW_FACTORY.createGenerator(output)) {
+    try (JsonGenerator json = JSON.createGenerator(output)) {
       json.writeStartObject();
       if (commit.baseVersion().isPresent()) {
         json.writeNumberField("base_version", commit.baseVersion().getAsLong());
@@ -87,7 +80,7 @@ public final class ApiJson {
       }
       json.writeArrayFieldStart("operations");
       for (Operation operation : commit.operations()) {
-        writeOperation(json, operation, hasParts);
+        writeOperation(json, output, operation, hasParts);
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -164,7 +157,8 @@ public final class ApiJson {
             latestBy == null ? "" : " LATEST BY (" + latestBy.name() + ")");
   }
 
-  private static void writeOperation(JsonGenerator json, Operation operation, boolean hasPart)
+  private static void writeOperation(
+      JsonGenerator json, OutputStream output, Operation operation, boolean hasPart)
       throws IOException {
     TableShape shape = operation.table().shape();
     json.writeStartObject();
@@ -182,52 +176,11 @@ public final class ApiJson {
     if (hasPart && !operation.rows().isEmpty()) {
       json.writeStringField("part", operation.table().name());
     } else if (!operation.rows().isEmpty()) {
-      json.writeArrayFieldStart("rows");
-      List<SerializedString> names =
-          shape.columns().stream().map(column -> new SerializedString(column.name())).toList();
-      for (Row row : operation.rows()) {
-        writeRow(json, shape, names, row);
-      }
-      json.writeEndArray();
+      json.writeFieldName("rows");
+      json.writeRawValue("");
+      json.flush();
+      JsonRows.writeRows(operation, output);
     }
     json.writeEndObject();
-  }
-
-  private static void writeRow(
-      JsonGenerator json, TableShape shape, List<SerializedString> names, Row row)
-      throws IOException {
-    json.writeStartObject();
-    for (int index = 0; index < names.size(); index++) {
-      json.writeFieldName(names.get(index));
-      switch (shape.columns().get(index).getValue(row)) {
-        case ResultTable.Null _ -> json.writeNull();
-        case Double number -> json.writeNumber(number);
-        case BigDecimal decimal -> json.writeString(decimal.toPlainString());
-        case Number integer -> json.writeNumber(integer.longValue());
-        case Boolean flag -> json.writeBoolean(flag);
-        case LocalDateTime time -> writeTime(json, time);
-        case Object text -> json.writeString(text.toString());
-      }
-    }
-    json.writeEndObject();
-  }
-
-  /** A DateTimeFormatter takes longer than all other fields of a row together. */
-  private static void writeTime(JsonGenerator json, LocalDateTime time) throws IOException {
-    char[] text = TIME_PATTERN.toCharArray();
-    writeDigits(text, 3, time.getYear());
-    writeDigits(text, 6, time.getMonthValue());
-    writeDigits(text, 9, time.getDayOfMonth());
-    writeDigits(text, 12, time.getHour());
-    writeDigits(text, 15, time.getMinute());
-    writeDigits(text, 18, time.getSecond());
-    writeDigits(text, 25, time.getNano() / 1_000);
-    json.writeString(text, 0, time.getNano() == 0 ? TIME_PATTERN.indexOf('.') : text.length);
-  }
-
-  private static void writeDigits(char[] text, int lastIndex, int value) {
-    for (int index = lastIndex, rest = value; rest > 0; index--, rest /= 10) {
-      text[index] = (char) ('0' + rest % 10);
-    }
   }
 }

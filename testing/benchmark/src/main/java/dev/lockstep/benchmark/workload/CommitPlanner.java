@@ -72,7 +72,7 @@ public final class CommitPlanner {
                     streamOverlappingCommits(scope)
                         .flatMapToLong(commit -> commit.baseVersion().stream()))
                 .min();
-    Map<Key, Totals> deltas = new TreeMap<>(Key.ORDER);
+    Map<Key, Totals> deltas = new HashMap<>();
     List<Operation> operations = new ArrayList<>();
     switch (batch) {
       case Batch.Complete complete -> operations.addAll(complete.operations());
