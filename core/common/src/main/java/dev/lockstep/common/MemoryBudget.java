@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
- * Divides the heap of a node. Metadata has fixed shares, which sum to 31/96. Requests and the
+ * Divides the heap of a node. Metadata has fixed shares, which sum to 1/3. Requests and the
  * segment cache share one half, and the cache shrinks while requests need its part. The rest is for
  * the collector and for maintenance. See journal/memory-budget.md. Thread-safe.
  */
@@ -28,6 +28,7 @@ public final class MemoryBudget {
   public static final long CONFLICT_INDEX_BYTES = HEAP_BYTES / 24;
   public static final long WRITE_LOG_BYTES = HEAP_BYTES / 48;
 
+  public static final long PACK_BLOCK_BYTES = HEAP_BYTES / 96;
   public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;
 

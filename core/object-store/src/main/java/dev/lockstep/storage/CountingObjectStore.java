@@ -91,6 +91,14 @@ public final class CountingObjectStore extends ForwardingObjectStore {
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    Category category = countRequest(RequestType.GET, key);
+    byte[] content = super.getAvailableRange(key, offset, maxLength);
+    byteCounts.addAndGet(category, content.length);
+    return content;
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     Category category = countRequest(RequestType.GET, key);
     ObjectSuffix suffix = super.getSuffix(key, maxLength);

@@ -54,6 +54,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    return delegate.getAvailableRange(key, offset, maxLength);
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     return delegate.getSuffix(key, maxLength);
   }

@@ -89,6 +89,16 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    Ranges.checkRange(offset, maxLength);
+    byte[] content = getContent(key);
+    return Arrays.copyOfRange(
+        content,
+        (int) Math.min(offset, content.length),
+        (int) Math.min(offset + maxLength, content.length));
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     Ranges.checkRange(0, maxLength);
     byte[] content = getContent(key);

@@ -51,6 +51,11 @@ public final class RestoredImports extends ForwardingObjectStore {
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    return super.getAvailableRange(resolveKey(key), offset, maxLength);
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     return super.getSuffix(resolveKey(key), maxLength);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.commit.election.NodeIdentity;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.ErrorCode;
@@ -125,7 +126,7 @@ public final class Node implements AutoCloseable {
     ShutdownSequence shutdown = new ShutdownSequence();
     try {
       Node node = new Node(config, backends, extensions, warmUpClients, shutdown);
-      LOG.info("serving: name={} url={} duties={}", config.name(), node.getUrl(), config.duties());
+      LOG.atLevel(NodeIdentity.getLogLevel(config.name())).log("serving: name={} url={} duties={}", config.name(), node.getUrl(), config.duties());
       return node;
     } catch (IOException e) {
       shutdown.close();

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.cluster.feed.PackBlockCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -187,8 +188,9 @@ final class NodeAssembly {
     feedPublisher.register(rpcServer);
     RecentPacks recentPacks = createRecentPacks();
     store = new FilePushingStore(recentPacks, filePusher);
+    ObjectStore blockCache = new PackBlockCache(store, MemoryBudget.PACK_BLOCK_BYTES, CLOCK);
     SequencerRangeReader rangeReader =
-        new SequencerRangeReader(recentPacks, rpcClient, this::findFeedSource);
+        new SequencerRangeReader(recentPacks, blockCache, rpcClient, this::findFeedSource);
     metrics.addCounter(
         "metadata_reads", "Metadata ranges that were not cached", rangeReader::getReadCount);
     nodeCache =
@@ -204,7 +206,7 @@ final class NodeAssembly {
                 isEnabled(Optimization.JAVA_EXECUTOR)
                     ? queryConfig
                     : queryConfig.toBuilder().setExecutorMemoryBytes(0).build(),
-                store));
+                blockCache));
   }
 
   private Maintenance startMaintenance(

@@ -1,5 +1,7 @@
 package dev.lockstep.server;
 
+import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitConfig;
@@ -63,7 +65,7 @@ public final class SyntheticSequencerLoad {
   static long runTerm() {
     ObjectStore store = new InMemoryObjectStore();
     CommitConfig config =
-        CommitConfig.forSingleNode()
+        CommitConfig.of(new NodeIdentity(NodeIdentity.SYNTHETIC_NAME_PREFIX, "local"), SequencerTransport.NONE)
             .withHooks(
                 SequencerHooks.DEFAULT
                     .withThrottle(new BacklogThrottle())

@@ -1,5 +1,6 @@
 package dev.lockstep.server;
 
+import dev.lockstep.commit.election.NodeIdentity;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -193,11 +194,11 @@ final class WarmUp implements AutoCloseable {
     try (Node entry =
             Node.start(
                 createSyntheticConfig(
-                    "warm-up", EnumSet.complementOf(queryDuty), directory, secret),
+                    "entry", EnumSet.complementOf(queryDuty), directory, secret),
                 backends);
         Node replica =
             Node.start(
-                createSyntheticConfig("warm-up-replica", queryDuty, directory, secret), backends);
+                createSyntheticConfig("replica", queryDuty, directory, secret), backends);
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
       AtomicLong pageCount = new AtomicLong();
       // On saturated cores, one round can take a minute.
@@ -285,7 +286,7 @@ final class WarmUp implements AutoCloseable {
       String name, Set<Duty> duties, Path directory, String secret) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     return new NodeConfig(
-        name,
+        NodeIdentity.SYNTHETIC_NAME_PREFIX + "-" + name,
         directory.resolve(name),
         new NodeConfig.Network(
             loopback, loopback.getHostAddress(), 0, 0, 0, new RpcSecurity(secret, null)),

@@ -326,7 +326,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     try {
       store.runWithRetries(context.hooks().termCheck());
       Term started = Term.startTerm(context, fence, store, filterCache, feed, packSizeLimit);
-      LOG.info("sequencer epoch={} started", fence.getEpoch());
+      LOG.atLevel(fence.getLogLevel()).log("sequencer epoch={} started", fence.getEpoch());
       return started;
     } catch (RuntimeException e) {
       LOG.warn("cannot start epoch={}", fence.getEpoch(), e);

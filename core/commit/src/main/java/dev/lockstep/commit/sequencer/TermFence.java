@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.election.NodeIdentity;
+import org.slf4j.event.Level;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
@@ -47,6 +49,10 @@ public final class TermFence {
     return lease.epoch();
   }
 
+  Level getLogLevel() {
+    return NodeIdentity.getLogLevel(lease.holder().name());
+  }
+
   public boolean hasEnded() {
     return endCause.isDone();
   }
@@ -77,7 +83,7 @@ public final class TermFence {
     if (!endCause.complete(cause)) {
       return;
     }
-    LOG.info("sequencer epoch={} ended: {}", getEpoch(), cause);
+    LOG.atLevel(getLogLevel()).log("sequencer epoch={} ended: {}", getEpoch(), cause);
     List<Runnable> listeners;
     synchronized (this) {
       listeners = List.copyOf(endListeners);

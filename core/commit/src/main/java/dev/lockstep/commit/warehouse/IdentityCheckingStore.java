@@ -1,5 +1,6 @@
 package dev.lockstep.commit.warehouse;
 
+import java.util.function.Function;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -90,8 +91,8 @@ public final class IdentityCheckingStore extends ForwardingObjectStore {
   private void runPut(String key, Runnable put) {
     checkNotReplaced(SETTING_PREFIXES.stream().anyMatch(key::startsWith));
     if (key.startsWith(PackId.ROOT)) {
-      Future<Boolean> idRead =
-          CompletableFuture.supplyAsync(this::readIsOwned, Futures.VIRTUAL_THREADS);
+      // The pack is sent twice, so a single read would often be what its commits wait for.
+      Future<Boolean> idRead = startRead().applyToEither(startRead(), Function.identity());
       put.run();
       var _ = Futures.await(idRead);
     } else {
@@ -99,6 +100,10 @@ public final class IdentityCheckingStore extends ForwardingObjectStore {
     }
     // A process that was paused before its PUT must not acknowledge it.
     checkNotReplaced(/* forcesRead= */ false);
+  }
+
+  private CompletableFuture<Boolean> startRead() {
+    return CompletableFuture.supplyAsync(this::readIsOwned, Futures.VIRTUAL_THREADS);
   }
 
   private void checkNotReplaced(boolean forcesRead) {

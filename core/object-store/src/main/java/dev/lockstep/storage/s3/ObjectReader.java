@@ -78,6 +78,20 @@ final class ObjectReader {
       }
       return new byte[0];
     }
+    byte[] bytes = fetchAvailableRange(key, offset, length, observer);
+    if (bytes.length != length) {
+      throw Ranges.createTruncatedError(key, offset, length);
+    }
+    return bytes;
+  }
+
+  byte[] getAvailableRange(String key, long offset, int maxLength) {
+    Ranges.checkRange(offset, maxLength);
+    return fetchAvailableRange(key, offset, maxLength, _ -> {});
+  }
+
+  private byte[] fetchAvailableRange(
+      String key, long offset, int length, Consumer<GetObjectResponse> observer) {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     BodyReader<byte[]> reader =
         (response, body) -> {
@@ -89,9 +103,7 @@ final class ObjectReader {
           }
           return readBytes(key, response, body);
         };
-    return fetchObject(key, range, length <= MAX_HEDGED_BYTES, reader)
-        .filter(bytes -> bytes.length == length)
-        .orElseThrow(() -> Ranges.createTruncatedError(key, offset, length));
+    return fetchObject(key, range, length <= MAX_HEDGED_BYTES, reader).orElse(new byte[0]);
   }
 
   ObjectSuffix getSuffix(String key, int maxLength) {

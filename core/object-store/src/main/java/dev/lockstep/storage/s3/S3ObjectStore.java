@@ -149,6 +149,11 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    return reader.getAvailableRange(key, offset, maxLength);
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     return reader.getSuffix(key, maxLength);
   }

@@ -43,6 +43,11 @@ record PrefixedStore(ObjectStore parent, String keyPrefix) implements ObjectStor
   }
 
   @Override
+  public byte[] getAvailableRange(String key, long offset, int maxLength) {
+    return parent.getAvailableRange(keyPrefix + key, offset, maxLength);
+  }
+
+  @Override
   public ObjectSuffix getSuffix(String key, int maxLength) {
     return parent.getSuffix(keyPrefix + key, maxLength);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.feed;
 
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
@@ -21,14 +22,16 @@ public final class SequencerRangeReader implements RangeReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final RecentPacks localPacks;
+  private final ObjectStore store;
   private final RpcClient rpcClient;
   private final LongAdder readCount = new LongAdder();
   private final Supplier<Optional<String>> sequencerAddress;
 
   /** Creates a reader. {@code sequencerAddress} must not block. */
   public SequencerRangeReader(
-      RecentPacks localPacks, RpcClient rpcClient, Supplier<Optional<String>> sequencerAddress) {
+      RecentPacks localPacks, ObjectStore store, RpcClient rpcClient, Supplier<Optional<String>> sequencerAddress) {
     this.localPacks = localPacks;
+    this.store = store;
     this.rpcClient = rpcClient;
     this.sequencerAddress = sequencerAddress;
   }
@@ -49,7 +52,7 @@ public final class SequencerRangeReader implements RangeReader {
                         .get()
                         .filter(rpcClient::isResponsive)
                         .flatMap(address -> readFromSequencer(address, objectKey, offset, length)));
-    return bytes.isPresent() ? bytes.get() : localPacks.getRange(objectKey, offset, length);
+    return bytes.isPresent() ? bytes.get() : store.getRange(objectKey, offset, length);
   }
 
   private Optional<byte[]> readFromSequencer(

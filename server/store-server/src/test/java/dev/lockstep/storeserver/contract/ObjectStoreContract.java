@@ -125,6 +125,17 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void shortensAvailableRangeAtTheEnd() {
+    store.putIfAbsent("a", CONTENT);
+
+    assertThat(store.getAvailableRange("a", 7, 2)).containsExactly(CONTENT[7], CONTENT[8]);
+    assertThat(store.getAvailableRange("a", 999, 2)).containsExactly(CONTENT[999]);
+    assertThat(store.getAvailableRange("a", 1000, 1)).isEmpty();
+    assertThatThrownBy(() -> store.getAvailableRange("missing", 0, 1))
+        .isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @Test
   void uploadsLargeFilesOnceAndDownloadsRanges() throws IOException {
     byte[] content = createContent(81 << 20, 3);
     Path file = Files.write(directory.resolve("source"), content);

@@ -73,7 +73,7 @@ final class LightweightMember {
     membership = new Membership(self, catalog, server, sharedClient, SCHEDULER);
     SequencerRangeReader rangeReader =
         new SequencerRangeReader(
-            new RecentPacks(store, 0), client, membership::findRemoteSequencer);
+            new RecentPacks(store, 0), store, client, membership::findRemoteSequencer);
     nodeCache = new NodeCache(new ConcurrentRangeReader(rangeReader, SCHEDULER), cacheBytes);
     SharedStoreCheck storeCheck = new SharedStoreCheck(store, server, client, address);
     CommitConfig commitConfig =
