@@ -71,6 +71,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [first-rows-per-key](first-rows-per-key.md): Reading only the latest rows of each key
 - [one-scan](one-scan.md): One scan instead of five
 - [cold-scans](cold-scans.md): The requests and bytes of a cold scan
+- [pack-blocks](pack-blocks.md): Cold reads of metadata packs
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
 - [materialized-views](materialized-views.md): Exact views from stored partial aggregates
 - [view-choice](view-choice.md): Caching the match with views, preloading partial aggregates, and views in DuckDB

@@ -32,3 +32,23 @@ Recovery needs no position, because a data pack is stored after the attempt's ot
   of the store process that last responded is adopted so; any other costs one LIST, once.
 
 **Cost.** About 45 bytes in each swap and commit request, and one LIST at a node's start. `StoreRollbackTest` counts 0 LISTs for a commit with an upload, instead of 1. Latency was not measured.
+
+## The read of the warehouse id
+
+Each pack's PUT waits for [a concurrent GET of `warehouse-id`](bugs/old-node-commits-during-restore-in-place.md). The pack and its marker are each sent twice, so that single GET was often the slowest of the three.
+
+| Option | Verdict |
+|---|---|
+| Rely on a read from the last seconds, and make a restore wait that long | Safety would depend on a clock. |
+| Read at the writer, beside the whole commit | The root swap would no longer wait for it, so an old node would publish the commit. |
+| Start the read when the intent opens | Not built. It gains the time from the intent to the seal, a few ms for a small commit, and needs a future in every intent. |
+| **Send the GET twice** | Chosen. The safety argument is unchanged. |
+
+Serial one-row commits on the `s3` profile, sent in turn to a cluster with one read and one with two, on a busy machine. Each figure is one round of 200, in ms.
+
+| | Mean | p99 |
+|---|---|---|
+| One read | 73.6, 65.1, 63.8, 60.2 | 140, 110, 117, 109 |
+| Two | 69.3, 61.6, 57.4, 51.7 | 116, 104, 102, 78 |
+
+It costs one more GET for each pack. A build without any read was not measured again, so what remains on the critical path is not known.

@@ -8,9 +8,9 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
- * Divides the heap of a node. Metadata has fixed shares, which sum to 1/3. Requests and the
- * segment cache share one half, and the cache shrinks while requests need its part. The rest is for
- * the collector and for maintenance. See journal/memory-budget.md. Thread-safe.
+ * Divides the heap of a node. Metadata has fixed shares, which sum to 1/3. Requests and the segment
+ * cache share one half, and the cache shrinks while requests need its part. The rest is for the
+ * collector and for maintenance. See journal/memory-budget.md. Thread-safe.
  */
 public final class MemoryBudget {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();

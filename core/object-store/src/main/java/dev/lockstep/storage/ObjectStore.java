@@ -44,7 +44,9 @@ public interface ObjectStore extends AutoCloseable {
    */
   byte[] getRange(String key, long offset, int length);
 
-  /** Returns {@code maxLength} bytes, which must be positive, or fewer if the object ends earlier. */
+  /**
+   * Returns {@code maxLength} bytes, which must be positive, or fewer if the object ends earlier.
+   */
   byte[] getAvailableRange(String key, long offset, int maxLength);
 
   /** Returns the last {@code maxLength} bytes, or the whole object if it is shorter. */

@@ -1,7 +1,7 @@
 package dev.lockstep.server;
 
-import dev.lockstep.commit.election.NodeIdentity;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -126,7 +126,8 @@ public final class Node implements AutoCloseable {
     ShutdownSequence shutdown = new ShutdownSequence();
     try {
       Node node = new Node(config, backends, extensions, warmUpClients, shutdown);
-      LOG.atLevel(NodeIdentity.getLogLevel(config.name())).log("serving: name={} url={} duties={}", config.name(), node.getUrl(), config.duties());
+      LOG.atLevel(NodeIdentity.getLogLevel(config.name()))
+          .log("serving: name={} url={} duties={}", config.name(), node.getUrl(), config.duties());
       return node;
     } catch (IOException e) {
       shutdown.close();

@@ -1,6 +1,5 @@
 package dev.lockstep.server;
 
-import dev.lockstep.cluster.feed.PackBlockCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -17,6 +16,7 @@ import dev.lockstep.cluster.feed.FilePusher;
 import dev.lockstep.cluster.feed.FilePushingStore;
 import dev.lockstep.cluster.feed.FileReceiver;
 import dev.lockstep.cluster.feed.LookupColumnClient;
+import dev.lockstep.cluster.feed.PackBlockCache;
 import dev.lockstep.cluster.feed.Pusher;
 import dev.lockstep.cluster.feed.RecentPacks;
 import dev.lockstep.cluster.feed.SequencerRangeReader;

@@ -1,17 +1,17 @@
 package dev.lockstep.server;
 
-import dev.lockstep.commit.request.SequencerTransport;
-import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.OpenResult;
+import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.request.ConflictRecording;
+import dev.lockstep.commit.request.SequencerTransport;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.common.ErrorCode;
@@ -65,7 +65,9 @@ public final class SyntheticSequencerLoad {
   static long runTerm() {
     ObjectStore store = new InMemoryObjectStore();
     CommitConfig config =
-        CommitConfig.of(new NodeIdentity(NodeIdentity.SYNTHETIC_NAME_PREFIX, "local"), SequencerTransport.NONE)
+        CommitConfig.of(
+                new NodeIdentity(NodeIdentity.SYNTHETIC_NAME_PREFIX, "local"),
+                SequencerTransport.NONE)
             .withHooks(
                 SequencerHooks.DEFAULT
                     .withThrottle(new BacklogThrottle())

@@ -1,11 +1,11 @@
 package dev.lockstep.server;
 
-import dev.lockstep.commit.election.NodeIdentity;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
@@ -193,12 +193,10 @@ final class WarmUp implements AutoCloseable {
     int roundCount = 0;
     try (Node entry =
             Node.start(
-                createSyntheticConfig(
-                    "entry", EnumSet.complementOf(queryDuty), directory, secret),
+                createSyntheticConfig("entry", EnumSet.complementOf(queryDuty), directory, secret),
                 backends);
         Node replica =
-            Node.start(
-                createSyntheticConfig("replica", queryDuty, directory, secret), backends);
+            Node.start(createSyntheticConfig("replica", queryDuty, directory, secret), backends);
         SyntheticStoreLoad storeLoad = new SyntheticStoreLoad()) {
       AtomicLong pageCount = new AtomicLong();
       // On saturated cores, one round can take a minute.

@@ -1,13 +1,12 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.commit.election.NodeIdentity;
-import org.slf4j.event.Level;
 import com.google.common.collect.ImmutableList;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.election.Lease;
+import dev.lockstep.commit.election.NodeIdentity;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Ties the catalog writes, tasks and waits of one {@link Term} to its epoch. Thread-safe.

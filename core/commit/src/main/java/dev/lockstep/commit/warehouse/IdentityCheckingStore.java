@@ -1,6 +1,5 @@
 package dev.lockstep.commit.warehouse;
 
-import java.util.function.Function;
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /**
  * Keeps a node from changing a prefix that holds another warehouse by now. A warehouse that was

@@ -1,10 +1,10 @@
 package dev.lockstep.cluster.feed;
 
-import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.cluster.proto.ReadRangeRequest;
 import dev.lockstep.cluster.rpc.PeerUnavailableException;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.format.pack.RangeReader;
+import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,7 +29,10 @@ public final class SequencerRangeReader implements RangeReader {
 
   /** Creates a reader. {@code sequencerAddress} must not block. */
   public SequencerRangeReader(
-      RecentPacks localPacks, ObjectStore store, RpcClient rpcClient, Supplier<Optional<String>> sequencerAddress) {
+      RecentPacks localPacks,
+      ObjectStore store,
+      RpcClient rpcClient,
+      Supplier<Optional<String>> sequencerAddress) {
     this.localPacks = localPacks;
     this.store = store;
     this.rpcClient = rpcClient;
