@@ -24,4 +24,4 @@
 
 **Workaround.** Write everything that must agree as one record, and route it to several tables with `lockstep.tables`.
 
-**Test.** `TransactionBoundaryTest.commitsTheRecordsOfOneTransactionTogether` is expected to fail.
+**Test.** None. The fake topics have no transactions, and on a real broker the split depends on timing.
