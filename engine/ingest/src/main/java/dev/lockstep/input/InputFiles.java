@@ -34,8 +34,14 @@ public final class InputFiles {
   /** Opens a file in memory, which must not be Parquet. */
   public static RowSource open(
       byte[] content, InputFormat format, String displayName, InputOptions options) {
+    return open(ByteSource.wrap(content), format, displayName, options);
+  }
+
+  /** Like {@link #open(byte[], InputFormat, String, InputOptions)}, for several arrays. */
+  public static RowSource open(
+      ByteSource content, InputFormat format, String displayName, InputOptions options) {
     checkArgument(format != InputFormat.PARQUET, "%s must be a local file", displayName);
-    return open(new InputFile(null, ByteSource.wrap(content), displayName), format, options);
+    return open(new InputFile(null, content, displayName), format, options);
   }
 
   private static RowSource open(InputFile input, InputFormat format, InputOptions options) {

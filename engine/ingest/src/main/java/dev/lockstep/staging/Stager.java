@@ -13,7 +13,6 @@ import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
@@ -43,8 +42,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +73,6 @@ public final class Stager {
 
   /** More values would often exceed the size of a packed file without compression. */
   private static final int MAX_FAST_VALUE_COUNT = ParquetTail.MAX_WHOLE_FILE_BYTES / 5;
-
-  /** A query reads a smaller file whole in any order. */
-  private static final int MIN_SORTED_ROW_COUNT = 2_048;
 
   /** A smaller file saves less in that profile than its rewrite for an Iceberg export costs. */
   private static final int MIN_INTERMEDIATE_ROW_COUNT = 8_192;
@@ -173,17 +169,24 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
+    return stageRows(schema, source, Optional::empty);
+  }
+
+  /** A large batch of a table that declares no order is sorted by {@code lookupColumnId}. */
+  public List<StagedFile> stageRows(
+      TableSchema schema, RowSource source, Supplier<Optional<Integer>> lookupColumnId) {
+    StagingOrder order = new StagingOrder(schema, lookupColumnId);
     try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
         List<ColumnBuffer> buffers = batch.get().finishBuffers();
         return buffers.getFirst().getRowCount() == 0
             ? List.of()
-            : List.of(stageBuffers(schema, buffers));
+            : List.of(stageBuffers(order, buffers));
       }
       try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
         if (reader != null && schema.hasPrimaryKey()) {
-          return stageKeyedColumns(schema, new ColumnGroups(schema.columns(), reader));
+          return stageKeyedColumns(order, new ColumnGroups(schema.columns(), reader));
         }
         if (reader != null) {
           try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
@@ -203,11 +206,11 @@ public final class Stager {
       LOG.info("loading row by row after code={}", e.getCode());
       LoadMemory.getCurrent().clearDeclarations();
     }
-    return stageRowByRow(schema, source);
+    return stageRowByRow(order, source);
   }
 
   /** Keys are deduplicated per row group, so each file holds only one. */
-  private List<StagedFile> stageKeyedColumns(TableSchema schema, ColumnGroups rowGroups)
+  private List<StagedFile> stageKeyedColumns(StagingOrder order, ColumnGroups rowGroups)
       throws IOException {
     List<StagedFile> files = new ArrayList<>();
     while (true) {
@@ -215,11 +218,12 @@ public final class Stager {
       if (buffers.isEmpty()) {
         return files;
       }
-      files.add(stageBuffers(schema, buffers));
+      files.add(stageBuffers(order, buffers));
     }
   }
 
-  private StagedFile stageBuffers(TableSchema schema, List<ColumnBuffer> buffers) {
+  private StagedFile stageBuffers(StagingOrder order, List<ColumnBuffer> buffers) {
+    TableSchema schema = order.schema();
     LoadMemory.getCurrent()
         .reserveBytes(
             LoadMemory.Purpose.ROW_GROUPS,
@@ -233,41 +237,15 @@ public final class Stager {
         !schema.hasPrimaryKey()
             || keyHashes.filter(hashes -> hashes.countHashes() == rowCount).isPresent();
     Consumer<ParquetEncoder> writer = encoder -> encoder.writeColumns(buffers);
-    if (!isUnique || isSorted(schema, rowCount)) {
-      RowOrder order =
+    if (!isUnique || !order.listColumns(rowCount).isEmpty()) {
+      RowOrder rows =
           isUnique ? new RowOrder(rowCount) : new RowOrder(primaryKey.selectLastRows(buffers));
-      if (isSorted(schema, order.getRows().length)) {
-        order.sortRows(
-            schema.getSortColumns().stream()
-                .map(schema.columns()::indexOf)
-                .map(buffers::get)
-                .toList());
-      }
+      order.sortBuffers(buffers, rows);
       writer =
           encoder ->
-              encoder.writeRows(buffers, order.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
+              encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
     return new StagedFile(stageFile(schema, rowCount, /* isFinal= */ false, writer), keyHashes);
-  }
-
-  /** Returns whether a file of one row group is stored in the order of the table's sort columns. */
-  private static boolean isSorted(TableSchema schema, int rowCount) {
-    return rowCount >= MIN_SORTED_ROW_COUNT
-        && (schema.hasPrimaryKey() || !schema.clustering().isEmpty());
-  }
-
-  private static List<@Nullable Object[]> sortRows(
-      TableSchema schema, List<@Nullable Object[]> rows) {
-    List<ColumnBuffer> keys = new ArrayList<>();
-    for (Column column : schema.getSortColumns()) {
-      int index = schema.columns().indexOf(column);
-      ColumnBuffer values = new ColumnBuffer(column, rows.size());
-      rows.forEach(row -> values.addObject(row[index]));
-      keys.add(values);
-    }
-    RowOrder order = new RowOrder(rows.size());
-    order.sortRows(keys);
-    return IntStream.of(order.getRows()).mapToObj(rows::get).toList();
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -332,7 +310,8 @@ public final class Stager {
         : uploadFile(file);
   }
 
-  private List<StagedFile> stageRowByRow(TableSchema schema, RowSource source) {
+  private List<StagedFile> stageRowByRow(StagingOrder order, RowSource source) {
+    TableSchema schema = order.schema();
     List<StagedFile> files = new ArrayList<>();
     try (RowReader reader = source.openReader(schema)) {
       RowGroupReader rowGroups = new RowGroupReader(schema, reader);
@@ -340,17 +319,17 @@ public final class Stager {
         // Keys are deduplicated per row group, so a file of a keyed table holds only one.
         files.add(
             schema.hasPrimaryKey() || rowGroups.isExhausted()
-                ? stageRowGroup(schema, rowGroups.takeRowGroup())
+                ? stageRowGroup(order, rowGroups.takeRowGroup())
                 : stageRowGroups(schema, rowGroups));
       }
     }
     return files;
   }
 
-  private StagedFile stageRowGroup(TableSchema schema, List<@Nullable Object[]> rows) {
+  private StagedFile stageRowGroup(StagingOrder order, List<@Nullable Object[]> rows) {
+    TableSchema schema = order.schema();
     Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
-    List<@Nullable Object[]> ordered =
-        isSorted(schema, rows.size()) ? sortRows(schema, rows) : rows;
+    List<@Nullable Object[]> ordered = order.sortRows(rows);
     return new StagedFile(
         stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(ordered)), keyHashes);
   }

@@ -153,6 +153,8 @@ class ArrowColumnsTest {
             "('-0.0'::DOUBLE, 'a'), (1, 'b')",
             "(make_timestamp(0), 'a'), (make_timestamp(-1), 'b')",
             "(make_timestamp(0), 'a'), (TIMESTAMP 'infinity', 'b')",
+            "(-7046029254386353131, 'a'), (8709371129873690708, 'b')",
+            "(1663341875487337577, 'a'), (0, 'b')",
             "(0, '12345678abcdefgh'), (1, 'b')",
             "(0, 'abcdefgh12345678'), (1, 'b')");
 
@@ -169,7 +171,7 @@ class ArrowColumnsTest {
           make_timestamp(-1) AS f, 'a longer tëxt' AS g, 'x'::BLOB AS h, 1.50 AS i, [1] AS j
         """;
 
-    assertThat(hashRows(row, 1).asLong()).isEqualTo(8015538449203864204L);
+    assertThat(hashRows(row, 1).asLong()).isEqualTo(-3935448990101228710L);
   }
 
   /** The Java client's content digest holds it. */

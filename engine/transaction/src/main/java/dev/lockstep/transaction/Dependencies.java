@@ -30,7 +30,8 @@ record Dependencies(
     SnapshotResolver resolver,
     QueryEngine engine,
     ObjectStore store,
-    ClientFileCache clientFileCache) {
+    ClientFileCache clientFileCache,
+    LookupKeys lookupKeys) {
   /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
   Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
     return new Stager(

@@ -147,7 +147,10 @@ final class RowLoader {
     }
     Stager stager = workspace.getStager();
     try {
-      return workspace.runLoad(() -> stager.stageRows(table.schema(), source));
+      return workspace.runLoad(
+          () ->
+              stager.stageRows(
+                  table.schema(), source, () -> dependencies.lookupKeys().findColumnId(table)));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -27,7 +27,14 @@ public final class TransactionManager {
       QueryEngine engine,
       ObjectStore store) {
     this.dependencies =
-        new Dependencies(config, committer, resolver, engine, store, new ClientFileCache());
+        new Dependencies(
+            config,
+            committer,
+            resolver,
+            engine,
+            store,
+            new ClientFileCache(),
+            new LookupKeys(engine, resolver, config.scheduler()));
     this.schemaLoader = new SchemaLoader(resolver, config.scheduler(), schemaCache);
     this.retryQueues = new RetryQueues();
   }

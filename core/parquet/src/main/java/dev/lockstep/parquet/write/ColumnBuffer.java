@@ -260,6 +260,13 @@ public final class ColumnBuffer {
     valueCount += count;
   }
 
+  /** Like {@link #addEntries}, for the indexes from {@code start} to before {@code end}. */
+  public void addValues(ColumnBuffer dictionary, int[] indexes, int start, int end) {
+    for (int i = start; i < end; i++) {
+      addValueOf(dictionary, indexes[i]);
+    }
+  }
+
   /** Like {@link #getWritableRowCount()}, if no binary value exceeds {@code length} bytes. */
   public int getWritableRowCount(int length) {
     int freeRowCount = maxRowCount - getRowCount();

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
 import java.util.Arrays;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
@@ -41,7 +40,7 @@ final class ArrowMessageReader extends MessageChannelReader {
 
   /** Reads from {@code input}, which supports {@link InputStream#mark}. */
   ArrowMessageReader(InputStream input, BufferAllocator allocator) {
-    super(new ReadChannel(Channels.newChannel(input)), allocator);
+    super(new ReadChannel(new StreamChannel(input)), allocator);
     this.input = input;
   }
 

@@ -163,8 +163,9 @@ final class ColumnFingerprint {
     return sum;
   }
 
+  /** Without the inner step, ids that are multiples of the row multiplier would collide. */
   private long hashWord(long word, int rowInBatch) {
-    return mixBits(word + (rowCount + rowInBatch) * ROW_MULTIPLIER);
+    return mixBits(mixBits(word) + (rowCount + rowInBatch) * ROW_MULTIPLIER);
   }
 
   private static long toWord(Object value) {

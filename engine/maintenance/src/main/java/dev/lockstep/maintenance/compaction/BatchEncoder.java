@@ -18,6 +18,7 @@ import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the batches of a scan in memory and encodes them as Parquet. It holds no object per row,
@@ -32,6 +33,9 @@ final class BatchEncoder {
 
   /** That array doubles when it is full. */
   private static final int BINARY_COPY_COUNT = 3;
+
+  /** Bounds the work for the entries that a batch does not use. */
+  private static final int MAX_DICTIONARY_BYTES = 32 << 10;
 
   private final List<Column> columns;
   private final List<ColumnBuffer> buffers;
@@ -77,9 +81,10 @@ final class BatchEncoder {
   }
 
   private void addVector(Vector source, int count, ColumnBuffer target) {
+    ColumnBuffer entries = encodeDictionary(source, count, target.getColumn());
     if (!source.mayHaveNulls()) {
       target.reserveValues(count, count, expectedRowCount);
-      addValues(source, 0, count, target);
+      addValues(source, entries, 0, count, target);
       return;
     }
     boolean[] nulls = source.getNulls();
@@ -98,19 +103,43 @@ final class BatchEncoder {
         end++;
       }
       target.padWithNulls(rowCount + start);
-      addValues(source, start, end, target);
+      addValues(source, entries, start, end, target);
       valueCount -= end - start;
     }
     target.padWithNulls(rowCount + count);
   }
 
+  /** Returns the entries of the dictionary of {@code source}, if its rows repeat them. */
+  private static @Nullable ColumnBuffer encodeDictionary(Vector source, int count, Column column) {
+    Vector dictionary = source.getDictionary();
+    if (dictionary == null || !ParquetTypes.isBinary(column) || 4 * dictionary.getSize() > count) {
+      return null;
+    }
+    ColumnBuffer entries = new ColumnBuffer(column, dictionary.getSize(), MAX_DICTIONARY_BYTES);
+    for (int index = 0; index < dictionary.getSize(); index++) {
+      if (entries.getWritableRowCount() == 0) {
+        return null;
+      }
+      if (dictionary.isNull(index)) {
+        // No row that has a value refers to this entry.
+        entries.addString("");
+      } else {
+        entries.addObject(CanonicalValues.readValue(dictionary, index, column.type()));
+      }
+    }
+    return entries;
+  }
+
   /** Adds the rows from {@code start} to before {@code end}, of which none is NULL. */
-  private static void addValues(Vector source, int start, int end, ColumnBuffer target) {
+  private static void addValues(
+      Vector source, @Nullable ColumnBuffer entries, int start, int end, ColumnBuffer target) {
     ColumnType type = target.getColumn().type();
     if (source.getLayout() == Layout.LONGS && !target.isBinary()) {
       target.addLongs(source.getLongs(), start, end - start);
     } else if (type.kind() == TypeKind.DOUBLE) {
       target.addDoubles(source.getDoubles(), start, end - start);
+    } else if (entries != null) {
+      target.addValues(entries, source.getCodes(), start, end);
     } else if (type.kind() == TypeKind.VARCHAR) {
       Object[] strings = source.getObjects();
       for (int row = start; row < end; row++) {

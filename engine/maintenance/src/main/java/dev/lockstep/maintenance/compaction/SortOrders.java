@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
-import dev.lockstep.format.root.Relation.Policies;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
@@ -66,7 +65,8 @@ final class SortOrders {
     Optional<Integer> firstId =
         lookupId.isPresent()
             ? Optional.of(lookupId.getAsInt())
-            : findPolicyColumn(snapshot, table).or(() -> findPartitionColumn(table, inputs));
+            : PolicyCondition.findClaimColumnId(snapshot, table)
+                .or(() -> findPartitionColumn(table, inputs));
     return Stream.concat(
             firstId.flatMap(schema::findColumn).stream(), schema.getSortColumns().stream())
         .distinct()
@@ -84,19 +84,6 @@ final class SortOrders {
       replicaAnswers.put(table.getId(), answer);
     }
     return answer;
-  }
-
-  /** History is often loaded before the first query, but a row policy already names the tenant. */
-  private static Optional<Integer> findPolicyColumn(Snapshot snapshot, Table table) {
-    TableSchema schema = table.getSchema();
-    return Stream.of(table.getId(), Policies.ALL_TABLES)
-        .map(tableId -> snapshot.getPolicies(table.getName().dataset(), tableId))
-        .flatMap(policies -> policies.conditionsByName().values().stream())
-        .map(PolicyCondition::parse)
-        .filter(condition -> condition.appliesTo(schema))
-        .flatMap(condition -> condition.findClaimColumn().flatMap(schema::findColumn).stream())
-        .map(Column::id)
-        .findFirst();
   }
 
   /** Finds a column that prunes the commits' files, which an order by time alone would undo. */

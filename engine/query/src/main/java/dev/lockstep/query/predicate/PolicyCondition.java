@@ -1,13 +1,17 @@
 package dev.lockstep.query.predicate;
 
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.root.Relation.Policies;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The condition of a row policy. It becomes a scan filter without DuckDB, and no row can fail it.
@@ -87,5 +91,20 @@ public sealed interface PolicyCondition {
                       new Operand.EqualRange(column.id(), value, value, true).toFilter(operator));
       return isClaim && filter.isEmpty() ? Optional.of(Filter.none()) : filter;
     }
+  }
+
+  /**
+   * Returns the column that a policy of {@code table} compares with a claim: usually the tenant.
+   */
+  public static Optional<Integer> findClaimColumnId(Snapshot snapshot, Table table) {
+    TableSchema schema = table.getSchema();
+    return Stream.of(table.getId(), Policies.ALL_TABLES)
+        .map(tableId -> snapshot.getPolicies(table.getName().dataset(), tableId))
+        .flatMap(policies -> policies.conditionsByName().values().stream())
+        .map(PolicyCondition::parse)
+        .filter(condition -> condition.appliesTo(schema))
+        .flatMap(condition -> condition.findClaimColumn().flatMap(schema::findColumn).stream())
+        .map(Column::id)
+        .findFirst();
   }
 }

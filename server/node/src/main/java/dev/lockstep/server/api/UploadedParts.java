@@ -2,6 +2,7 @@ package dev.lockstep.server.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.io.ByteSource;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
@@ -11,6 +12,7 @@ import dev.lockstep.input.InputFormat;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.server.http.MultipartReader;
 import dev.lockstep.server.service.Limits;
+import dev.lockstep.staging.ColumnBatch;
 import dev.lockstep.staging.RowSource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,8 +41,11 @@ final class UploadedParts implements AutoCloseable {
   /** The multipart parser yields 4 KiB at a time. */
   private static final int SPOOL_BUFFER_BYTES = 256 << 10;
 
-  private static final int MAX_MEMORY_PART_BYTES = 1 << 20;
-  private static final int MAX_MEMORY_BYTES = 4 << 20;
+  private static final int MAX_MEMORY_BYTES = ColumnBatch.MAX_INPUT_BYTES;
+
+  // A part in memory is a list of growing blocks, because its length is not known in advance.
+  private static final int MIN_BLOCK_BYTES = 8 << 10;
+  private static final int MAX_BLOCK_BYTES = 256 << 10;
 
   /** Below the size that the budget never refuses. */
   private static final int MIN_SPOOL_BUFFER_BYTES = 32 << 10;
@@ -69,15 +75,26 @@ final class UploadedParts implements AutoCloseable {
     String displayName = requireNonNullElse(part.fileName(), part.name());
     // A slow client can keep the buffers for long, and without them the part goes to the disk.
     try (MemoryBudget.Lease buffers = budget.openBufferLease()) {
-      boolean hasBuffers = buffers.tryRetainBytes(MAX_MEMORY_PART_BYTES + SPOOL_BUFFER_BYTES);
+      boolean hasBuffers = buffers.tryRetainBytes(SPOOL_BUFFER_BYTES);
       int maxLength =
-          format == InputFormat.PARQUET || !hasBuffers
-              ? 0
-              : Math.min(MAX_MEMORY_PART_BYTES, MAX_MEMORY_BYTES - memoryBytes);
-      byte[] prefix = content.readNBytes(maxLength);
-      if (prefix.length < maxLength) {
-        memory.reserveBytes(prefix.length);
-        memoryBytes += prefix.length;
+          format == InputFormat.PARQUET || !hasBuffers ? 0 : MAX_MEMORY_BYTES - memoryBytes;
+      List<ByteSource> blocks = new ArrayList<>();
+      int length = 0;
+      boolean isComplete = false;
+      while (!isComplete && length < maxLength) {
+        int blockLength = Math.clamp(length, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+        if (!buffers.tryRetainBytes(blockLength)) {
+          break;
+        }
+        byte[] block = new byte[blockLength];
+        int readCount = fillBuffer(content, block);
+        isComplete = readCount < blockLength;
+        blocks.add(ByteSource.wrap(isComplete ? Arrays.copyOf(block, readCount) : block));
+        length += readCount;
+      }
+      ByteSource prefix = ByteSource.concat(blocks);
+      if (isComplete && memory.tryRetainBytes(length)) {
+        memoryBytes += length;
         uploadsByName.put(
             part.name(), options -> InputFiles.open(prefix, format, displayName, options));
       } else {
@@ -89,13 +106,13 @@ final class UploadedParts implements AutoCloseable {
     }
   }
 
-  private Path spoolContent(byte[] prefix, InputStream content, int bufferBytes) {
+  private Path spoolContent(ByteSource prefix, InputStream content, int bufferBytes) {
     Path file = directory.resolve(UUID.randomUUID().toString());
     spooledPaths.add(file);
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[bufferBytes];
     try (OutputStream output = new CheckedOutputStream(Files.newOutputStream(file), checksum)) {
-      output.write(prefix);
+      prefix.copyTo(output);
       for (int length; (length = fillBuffer(content, buffer)) > 0; ) {
         output.write(buffer, 0, length);
       }
