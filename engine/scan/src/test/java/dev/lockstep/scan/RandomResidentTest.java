@@ -188,8 +188,10 @@ class RandomResidentTest extends ResidentTestBase {
 
   private List<Object[]> createRandomRows(int rowCount) {
     List<Object[]> rows = new ArrayList<>();
+    // The bounds of some commits exclude a scan, which then need not wait for them.
+    int firstTenant = random.nextBoolean() ? 0 : random.nextInt(TENANT_COUNT);
     for (int id = random.nextInt(1_000); rows.size() < rowCount; id += random.nextInt(1, 3)) {
-      int tenant = random.nextBoolean() ? 0 : random.nextInt(TENANT_COUNT);
+      int tenant = random.nextBoolean() ? firstTenant : random.nextInt(firstTenant, TENANT_COUNT);
       Object[] row = createRow(tenant, id, chooseTime());
       if (random.nextInt(8) == 0) {
         row[LABEL - 1] = "label " + random.nextInt(1_000);

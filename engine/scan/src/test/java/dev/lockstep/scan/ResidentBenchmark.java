@@ -45,8 +45,8 @@ class ResidentBenchmark extends ResidentTestBase {
       long scannedRowCount = 0;
       for (int commit = 0; commit < commitCount; commit++) {
         commitRows(kind, rowCount, tenantCount);
-        ScanRequest noRows = createPanel(-1);
-        applying.measure(() -> resident.openScan(this, noRows).close());
+        ScanRequest allRows = createRequest(selectTimesFrom(START_TIME), ID, TIME, AMOUNT);
+        applying.measure(() -> resident.openScan(this, allRows).close());
         ScanRequest panel = createPanel(random.nextInt(tenantCount * WRITER_COUNT));
         long[] count = {0};
         scanning.measure(() -> count[0] = drainScan(panel));

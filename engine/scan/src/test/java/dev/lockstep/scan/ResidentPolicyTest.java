@@ -3,6 +3,7 @@ package dev.lockstep.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.table.FileEntry;
@@ -160,6 +161,19 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(checkScan(createPanel(100, ID))).isTrue();
     assertThat(resident.getResidentBytes()).isBetween(40_000L, 100_000L);
     assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
+  }
+
+  @Test
+  void waitsForNoCommitOfOtherTenants() {
+    runDashboard(10, 40, 5);
+    history.writeEntries(history.stageRows(List.<Object[]>of(createRow(2, nextId++, now)), 1));
+    ScanRequest request = createPanel(5, ID);
+    Multiset<List<Object>> expected = readFiles(request);
+    counters = new ScanCounters();
+
+    assertThat(HashMultiset.create(readRows(resident.openScan(this, request)))).isEqualTo(expected);
+    assertThat(counters.get(Counter.RESIDENT_SCANS)).isOne();
+    assertThat(counters.get(Counter.FETCHED_BYTES)).isZero();
   }
 
   @Test

@@ -6,6 +6,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -38,6 +40,8 @@ final class ResidentTable {
 
   /** The files of this many commits are fetched together. */
   private static final int COMMITS_PER_FETCH = 32;
+
+  private static final Duration LOCK_INTERVAL = Duration.ofMillis(1);
 
   /** Limits the commits that a caller applies. */
   record GapLimit(int commitCount, long rowCount, Duration lockTimeout) {}
@@ -83,9 +87,25 @@ final class ResidentTable {
     return failure;
   }
 
-  /** Returns the number of {@code table}'s version in the rows, which is negative if too old. */
-  int getRowVersion(Table table) {
-    return Ints.saturatedCast(table.getContentVersion() - baseVersion);
+  /** Returns the number of a content version in the rows, which is negative if it is too old. */
+  int getRowVersion(long contentVersion) {
+    return Ints.saturatedCast(contentVersion - baseVersion);
+  }
+
+  long getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  /** Returns false only if {@code changes} neither add nor remove a row of {@code filter}. */
+  boolean mayAffect(List<TableChange> changes, Filter filter) {
+    TableSchema schema = getLayout().getSchema();
+    // A row replaces its predecessor whatever their other columns hold.
+    Filter compared = schema.hasPrimaryKey() ? filter.restrictTo(schema.primaryKey()) : filter;
+    return Iterables.any(
+        changes,
+        change ->
+            change.schemaChanged()
+                || Iterables.any(change.entries(), entry -> entry.content().mayMatch(compared)));
   }
 
   boolean hasApplied(Table table) {
@@ -153,8 +173,7 @@ final class ResidentTable {
         return false;
       }
       fetchFiles(fetchContext, listFiles(batch));
-      if (batch.getLast().version() > appliedVersion
-          && Uninterruptibles.tryLockUninterruptibly(writerLock, limit.lockTimeout)) {
+      if (tryLockToApply(batch.getLast().version(), limit.lockTimeout)) {
         try {
           runWriter(() -> batch.forEach(change -> applyChange(applyContext, change)));
         } finally {
@@ -166,6 +185,22 @@ final class ResidentTable {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns false at the timeout, or once another thread has applied {@code version}. Each waiter
+   * wakes by itself, because a queue of virtual threads drains slowly on a busy node.
+   */
+  private boolean tryLockToApply(long version, Duration timeout) {
+    for (long count = timeout.toNanos() / LOCK_INTERVAL.toNanos(); count > 0; count--) {
+      if (version <= appliedVersion) {
+        return false;
+      }
+      if (Uninterruptibles.tryLockUninterruptibly(writerLock, LOCK_INTERVAL)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void fetchFiles(ScanContext context, List<DataFile> files) {
@@ -207,7 +242,7 @@ final class ResidentTable {
     }
     // A restore creates the table anew, and so changes the schema too.
     checkState(!change.schemaChanged(), "version=%s changed the schema", change.version());
-    int version = Ints.saturatedCast(change.version() - baseVersion);
+    int version = getRowVersion(change.version());
     checkState(version < Runs.LIVE, "version=%s is too far from the load", change.version());
     for (FileEntry entry : change.entries()) {
       applier.applyEntry(context, entry, version);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -106,7 +107,7 @@ public final class ResidentTables {
     if (residency == null) {
       residency =
           tablesById.computeIfAbsent(
-              table.getId(), _ -> new TableResidency(environment, loadPermits, table));
+              table.getId(), _ -> new TableResidency(environment, loadPermits, this::tryEvictRows, table));
     }
     TableResidency named = tablesByName.get(table.getName());
     // A read of an old version must not take the name from the table that has it now.
@@ -129,19 +130,25 @@ public final class ResidentTables {
     }
     RowLayout layout = resident.getLayout();
     ResidentRows rows = resident.getRows();
-    RunRange range = RunRange.of(layout, resident.getRowVersion(request.table()), request.filter());
+    int requestedVersion = resident.getRowVersion(request.table().getContentVersion());
+    RunRange requested = RunRange.of(layout, requestedVersion, request.filter());
     long floor = rows.getFloor();
-    boolean crossesFloor = range.times().min() < floor;
+    boolean crossesFloor = requested.times().min() < floor;
     boolean isSuitable =
-        range.partitions() == null
+        requested.partitions() == null
             ? !crossesFloor
                 && (request.orderHint() == null || resident.getUsedBytes() <= MAX_SORTED_BYTES)
-            : !crossesFloor || range.times().max() > floor;
-    if (!isSuitable
-        || !rows.retainsVersion(range.version())
-        || !residency.catchUp(context, resident, request.table())) {
+            : !crossesFloor || requested.times().max() > floor;
+    OptionalLong version =
+        isSuitable && rows.retainsVersion(requestedVersion)
+            ? residency.findReadVersion(context, resident, request)
+            : OptionalLong.empty();
+    if (version.isEmpty()) {
       return null;
     }
+    RunRange range =
+        new RunRange(
+            resident.getRowVersion(version.orElseThrow()), requested.partitions(), requested.times());
     requestEviction();
     if (!crossesFloor) {
       return createScan(context, rows, request, range);
@@ -205,24 +212,28 @@ public final class ResidentTables {
     }
   }
 
-  /** Takes memory from the tables that have the most of it for each scan. */
+  /** Takes memory from the table that has the most of it per scan, if that exceeds a minimum. */
+  private boolean tryEvictRows(double minBytesPerScan) {
+    TableResidency victim = null;
+    double maxBytesPerScan = minBytesPerScan;
+    for (TableResidency residency : tablesById.values()) {
+      ResidentTable resident = residency.findResident();
+      if (resident != null && residency.computeBytesPerScan(resident) > maxBytesPerScan) {
+        victim = residency;
+        maxBytesPerScan = residency.computeBytesPerScan(resident);
+      }
+    }
+    if (victim != null) {
+      victim.releaseMemory(environment.contexts().get());
+    }
+    return victim != null;
+  }
+
   private void evictRows() {
     try {
-      ScanContext context = environment.contexts().get();
-      while (environment.exceedsCapacity(LOW_FRACTION)) {
-        TableResidency victim = null;
-        double maxScore = -1;
-        for (TableResidency residency : tablesById.values()) {
-          ResidentTable resident = residency.findResident();
-          double scanCount = residency.getDemand().getRecentScanCount();
-          double score = resident == null ? -1 : resident.getUsedBytes() / (1 + scanCount);
-          victim = score > maxScore ? residency : victim;
-          maxScore = Math.max(score, maxScore);
-        }
-        if (victim == null) {
-          return;
-        }
-        victim.releaseMemory(context);
+      boolean hasEvicted = true;
+      while (hasEvicted && environment.exceedsCapacity(LOW_FRACTION)) {
+        hasEvicted = tryEvictRows(0);
       }
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(ResidentTables.class).debug("evicting resident rows failed", e);

@@ -3,6 +3,7 @@ package dev.lockstep.scan.resident;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
@@ -13,11 +14,12 @@ import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoublePredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +36,14 @@ final class TableResidency {
   private static final ResidentTable.GapLimit BACKGROUND_GAP =
       new ResidentTable.GapLimit(1 << 13, 1 << 25, Duration.ofMinutes(1));
 
-  /** A load evicts no other table, and stays within these fractions of the capacity. */
+  /** A load stays within these fractions of the capacity. */
   private static final double MAX_LOADED_NODE_FRACTION = 0.85;
 
   private static final double MAX_LOADED_TABLE_FRACTION = 0.7;
+
+  /** A load takes memory only from tables with this many times its bytes per scan. */
+  private static final int MIN_VICTIM_FACTOR = 2;
+
   private static final double SHRUNK_FRACTION = 0.25;
 
   /** Bounds how long a deleted row stays in a run whose other rows are live. */
@@ -51,6 +57,7 @@ final class TableResidency {
   private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
+  private final DoublePredicate evictor;
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
@@ -63,7 +70,9 @@ final class TableResidency {
   private long currentPeriodFloor = ResidentRows.NO_FLOOR;
   private long previousPeriodFloor = ResidentRows.NO_FLOOR;
 
-  TableResidency(ResidentEnvironment environment, Semaphore loadPermits, Table table) {
+  /** {@code evictor} frees memory of a table above some bytes per scan, if there is one. */
+  TableResidency(ResidentEnvironment environment, Semaphore loadPermits, DoublePredicate evictor, Table table) {
+    this.evictor = evictor;
     this.environment = environment;
     this.loadPermits = loadPermits;
     this.demand = new TableDemand(environment.clock(), environment.limits().isEager(), table);
@@ -77,17 +86,25 @@ final class TableResidency {
     return resident.get();
   }
 
-  /** Returns whether {@code current} has, or now gets, the commits up to that of {@code table}. */
-  boolean catchUp(ScanContext context, ResidentTable current, Table table) {
+  /**
+   * Returns an applied content version of {@code current} that has exactly the rows of {@code
+   * request}, or empty if the files must answer. It applies missing commits if they may matter.
+   */
+  OptionalLong findReadVersion(ScanContext context, ResidentTable current, ScanRequest request) {
+    Table table = request.table();
+    long version = table.getContentVersion();
     if (current.hasApplied(table)) {
-      return true;
+      return OptionalLong.of(version);
     }
+    OptionalLong found = OptionalLong.empty();
     try {
-      Optional<List<TableChange>> changes = current.listMissingChanges(table, STATEMENT_GAP);
-      if (changes.isPresent()
-          && current.applyChanges(
-              context, new WriterContext(environment), changes.get(), STATEMENT_GAP)) {
-        return true;
+      List<TableChange> changes = current.listMissingChanges(table, STATEMENT_GAP).orElse(null);
+      if (changes != null && !current.mayAffect(changes, request.filter())) {
+        // Each applied version from the start of these changes on has the same rows.
+        found = OptionalLong.of(Math.min(version, current.getAppliedVersion()));
+      } else if (changes != null
+          && current.applyChanges(context, new WriterContext(environment), changes, STATEMENT_GAP)) {
+        return OptionalLong.of(version);
       }
     } catch (RuntimeException e) {
       // The files of a commit may have expired, although its rows are still in the table.
@@ -96,7 +113,7 @@ final class TableResidency {
     if (!evictIfFailed(current) && isFollowing.compareAndSet(false, true)) {
       environment.executor().execute(() -> followCommits(/* mayWait= */ true));
     }
-    return false;
+    return found;
   }
 
   /**
@@ -130,7 +147,10 @@ final class TableResidency {
           var _ = evictIfFailed(current);
         }
       } catch (RuntimeException e) {
-        evictRows(current, e);
+        // While the store is unavailable, the applied versions are all that the node can answer.
+        if (!(e instanceof LockstepException failure && failure.getCode().isRetryable())) {
+          evictRows(current, e);
+        }
       }
       isFollowing.set(false);
     } while (unreadSnapshot.get() != null && isFollowing.compareAndSet(false, true));
@@ -175,6 +195,10 @@ final class TableResidency {
   void close() {
     isClosed = true;
     evictRows();
+  }
+
+  double computeBytesPerScan(ResidentTable rows) {
+    return rows.getUsedBytes() / (1 + demand.getRecentScanCount());
   }
 
   /** Gives up the oldest rows, or else all. */
@@ -306,6 +330,10 @@ final class TableResidency {
     long maxBytes = (long) (MAX_LOADED_TABLE_FRACTION * environment.limits().capacityBytes());
     while (environment.exceedsCapacity(MAX_LOADED_NODE_FRACTION)
         || loaded.getUsedBytes() > maxBytes) {
+      if (loaded.getUsedBytes() <= maxBytes
+          && evictor.test(MIN_VICTIM_FACTOR * computeBytesPerScan(loaded))) {
+        continue;
+      }
       demand.recordEviction();
       checkState(loaded.tryShrinkRows(context, SHRUNK_FRACTION), "the table does not fit");
       scan.narrow(loaded.getLayout().selectTimesFrom(loaded.getRows().getFloor()));
