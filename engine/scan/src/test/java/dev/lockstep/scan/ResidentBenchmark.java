@@ -6,12 +6,14 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.resident.ResidentLimits;
+import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.scan.vector.Batch;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,7 +51,7 @@ class ResidentBenchmark extends ResidentTestBase {
         applying.measure(() -> resident.openScan(this, allRows).close());
         ScanRequest panel = createPanel(random.nextInt(tenantCount * WRITER_COUNT));
         long[] count = {0};
-        scanning.measure(() -> count[0] = drainScan(panel));
+        scanning.measure(() -> count[0] = drainScan(resident, panel));
         scannedRowCount += count[0];
         if (commit % 100 == 99) {
           runTick();
@@ -66,6 +68,34 @@ class ResidentBenchmark extends ResidentTestBase {
           resident.getResidentBytes() / 1e6);
     }
     assertThat(getTotal(Counter.RESIDENT_SCANS)).isEqualTo((long) ROUND_COUNT * commitCount);
+  }
+
+  /** The last two minutes of a large tenant, with 2% of its rows up to five minutes late. */
+  @Test
+  void measureLargeTenant() {
+    createTable(Shape.UNKEYED, new ResidentLimits(1L << 32, /* isEager= */ true));
+    for (int commit = 0; commit < 150; commit++) {
+      now += MINUTE / 60;
+      List<Object[]> rows = new ArrayList<>();
+      for (int index = 0; index < 15_000; index++) {
+        long delay = random.nextLong(random.nextInt(50) == 0 ? 5 * MINUTE : MINUTE / 30);
+        rows.add(createRow(random.nextInt(4), random.nextInt(10_000), now - delay));
+      }
+      history.writeEntries(history.stageRows(rows, rows.size()));
+      drainScan(resident, createPanel(0));
+    }
+    ScanRequest request =
+        createRequest(
+            Filter.and(List.of(selectKey(TENANT, 0), selectTimesFrom(now - 2 * MINUTE))), ID, AMOUNT);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      Cost cost = new Cost();
+      long[] rowCount = {0};
+      for (int scan = 0; scan < 300; scan++) {
+        cost.measure(() -> rowCount[0] += drainScan(resident, request));
+      }
+      System.out.printf("large tenant: %.2f ns per row%n", (double) cost.nanos / rowCount[0]);
+    }
+    assertThat(drainScan(resident, request)).isEqualTo(drainScan(scanner, request));
   }
 
   private static final class Cost {
@@ -86,9 +116,9 @@ class ResidentBenchmark extends ResidentTestBase {
     return createRequest(filter, ID, TIME, AMOUNT);
   }
 
-  private long drainScan(ScanRequest request) {
+  private long drainScan(ScanService service, ScanRequest request) {
     long rowCount = 0;
-    try (Scan scan = resident.openScan(this, request)) {
+    try (Scan scan = service.openScan(this, request)) {
       for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
         rowCount += batch.rowCount();
       }

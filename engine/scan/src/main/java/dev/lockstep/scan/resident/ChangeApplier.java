@@ -91,7 +91,7 @@ final class ChangeApplier {
           input.getRowCount(),
           TIME_SAMPLES_PER_BUFFER);
     }
-    rows.appendRows(workspace, version, isConditional, recentTime.getCeiling());
+    rows.appendRows(workspace, version, isConditional, recentTime.getUsualTimes());
   }
 
   private void readFile(

@@ -17,7 +17,8 @@ final class RecentTime {
 
   private static final int SAMPLE_COUNT = 15;
 
-  /** In the column's unit. */
+  // In the column's unit.
+  private final long lateMargin;
   private final long futureMargin;
 
   private final long[] samples = new long[SAMPLE_COUNT];
@@ -26,6 +27,7 @@ final class RecentTime {
   private volatile long median = UNKNOWN;
 
   RecentTime(@Nullable Column timeColumn) {
+    lateMargin = timeColumn == null ? 0 : convertDuration(Duration.ofSeconds(10), timeColumn);
     futureMargin = timeColumn == null ? 0 : convertDuration(Duration.ofHours(1), timeColumn);
   }
 
@@ -61,8 +63,12 @@ final class RecentTime {
     return median;
   }
 
-  /** Returns a time that only rows with a wrong clock exceed. */
-  long getCeiling() {
-    return median == UNKNOWN ? Long.MAX_VALUE : LongMath.saturatedAdd(median, futureMargin);
+  /** Returns the times that only late rows and those with a wrong clock are outside of. */
+  TimeRange getUsualTimes() {
+    long time = median;
+    return time == UNKNOWN
+        ? TimeRange.ALL
+        : new TimeRange(
+            LongMath.saturatedSubtract(time, lateMargin), LongMath.saturatedAdd(time, futureMargin));
   }
 }

@@ -21,7 +21,21 @@ final class ResidentRows {
   /** The floor of a table that has all rows, those without a time included. */
   static final long NO_FLOOR = Long.MIN_VALUE;
 
-  private static final int PAGE_BITS = 8;
+  private static final int PAGE_BITS = 9;
+
+  /**
+   * Rows with unusual times have partitions of their own. A late row would make scans filter each
+   * row of its run, and one far in the future would keep its run in every later scan.
+   */
+  private static final int LANE_COUNT = 4;
+
+  private static final int LATE_LANE = 1;
+  private static final int FUTURE_LANE = 2;
+
+  /** Late rows are separated only if they are at most this fraction of a large buffer. */
+  private static final int MIN_ROWS_PER_LATE_ROW = 8;
+
+  private static final int MIN_SEPARATED_ROW_COUNT = 1_024;
 
   /** A multiple of a partition's heap, so that the native budget bounds the heap too. */
   private static final int CHARGED_BYTES_PER_PARTITION = 512;
@@ -30,10 +44,7 @@ final class ResidentRows {
   private final NativeMemory memory;
   private final @Nullable PrimaryKeyIndex sharedKeyIndex;
 
-  /**
-   * Two partitions for each of the layout's. The second has the rows far in the future, which would
-   * otherwise keep a run in every later scan. A page is allocated with its first partition.
-   */
+  /** {@link #LANE_COUNT} partitions for each of the layout's. A page is allocated on first use. */
   private final @Nullable Partition[] @Nullable [] pages;
 
   private long partitionCount;
@@ -46,7 +57,7 @@ final class ResidentRows {
     this.floor = floor;
     this.sharedKeyIndex =
         layout.hasPrimaryKey() && !layout.hasLocalKeys() ? new PrimaryKeyIndex(memory) : null;
-    this.pages = new Partition[Math.ceilDiv(2 * layout.getPartitionCount(), 1 << PAGE_BITS)][];
+    this.pages = new Partition[Math.ceilDiv(LANE_COUNT * layout.getPartitionCount(), 1 << PAGE_BITS)][];
   }
 
   RowLayout getLayout() {
@@ -94,8 +105,8 @@ final class ResidentRows {
       return;
     }
     for (int number : numbers) {
-      @Nullable Partition[] page = pages[(2 * number) >>> PAGE_BITS];
-      for (int index = 2 * number; page != null && index < 2 * number + 2; index++) {
+      @Nullable Partition[] page = pages[(LANE_COUNT * number) >>> PAGE_BITS];
+      for (int index = LANE_COUNT * number; page != null && index < LANE_COUNT * (number + 1); index++) {
         Partition partition = page[index & (page.length - 1)];
         if (partition != null) {
           visitor.accept(partition);
@@ -117,7 +128,7 @@ final class ResidentRows {
   private Partition getOrCreatePartition(int index) {
     @Nullable Partition[] page = pages[index >>> PAGE_BITS];
     if (page == null) {
-      page = new Partition[Math.min(1 << PAGE_BITS, 2 * layout.getPartitionCount())];
+      page = new Partition[Math.min(1 << PAGE_BITS, LANE_COUNT * layout.getPartitionCount())];
       pages[index >>> PAGE_BITS] = page;
     }
     Partition partition = page[index & (page.length - 1)];
@@ -135,14 +146,14 @@ final class ResidentRows {
    * Adds the workspace's input rows. On a keyed table they have distinct keys, and replace others.
    *
    * @param isConditional whether a row is skipped if its key has a greater {@code LATEST BY} value
-   * @param ceiling a time above which rows are rare
+   * @param usualTimes the times of nearly all rows that are neither late nor in the future
    */
-  void appendRows(Workspace workspace, int version, boolean isConditional, long ceiling) {
+  void appendRows(Workspace workspace, int version, boolean isConditional, TimeRange usualTimes) {
     RowBuffer buffer = workspace.input;
     RowGrouper grouper = workspace.grouper;
     int[] numbers = numberPartitions(workspace);
     if (!layout.hasPrimaryKey() && layout.getTimeColumn() != RowLayout.NONE) {
-      separateByTime(buffer, numbers, ceiling);
+      separateByTime(buffer, numbers, usualTimes);
     }
     grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
     RunCompactor compactor = createCompactor(workspace);
@@ -176,18 +187,28 @@ final class ResidentRows {
       boolean isNull = nulls != null && nulls[row];
       long key =
           isNull ? 0 : hasEntries ? buffer.getEntries().getHash((int) codes[row]) : codes[row];
-      numbers[row] = 2 * layout.computePartition(key);
+      numbers[row] = LANE_COUNT * layout.computePartition(key);
     }
     return numbers;
   }
 
-  private void separateByTime(RowBuffer buffer, int[] numbers, long ceiling) {
+  private void separateByTime(RowBuffer buffer, int[] numbers, TimeRange usualTimes) {
     long[] times = buffer.getCodes(layout.getTimeColumn());
     boolean[] nulls = buffer.findNulls(layout.getTimeColumn());
+    int rowCount = buffer.getRowCount();
+    int lateCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      lateCount += times[row] < usualTimes.min() ? 1 : 0;
+    }
+    int lateLane =
+        rowCount >= Math.max(MIN_SEPARATED_ROW_COUNT, MIN_ROWS_PER_LATE_ROW * lateCount)
+            ? LATE_LANE
+            : 0;
     long minTime = floor;
-    for (int row = 0; row < buffer.getRowCount(); row++) {
+    for (int row = 0; row < rowCount; row++) {
       long time = nulls != null && nulls[row] ? NO_FLOOR : times[row];
-      numbers[row] = time < minTime ? RowGrouper.OMITTED : numbers[row] + (time > ceiling ? 1 : 0);
+      int lane = time < usualTimes.min() ? lateLane : time > usualTimes.max() ? FUTURE_LANE : 0;
+      numbers[row] = time < minTime ? RowGrouper.OMITTED : numbers[row] + lane;
     }
   }
 

@@ -120,7 +120,7 @@ final class ResidentTable {
         for (; batch != null && !workspace.input.isFull(); batch = source.readBatch()) {
           workspace.input.appendBatch(getLayout(), batch);
         }
-        rows.appendRows(workspace, 0, /* isConditional= */ false, recentTime.getCeiling());
+        rows.appendRows(workspace, 0, /* isConditional= */ false, recentTime.getUsualTimes());
         context.checkActive();
         listener.run();
       }

@@ -33,6 +33,7 @@ final class RowBuffer {
   }
 
   private final BytePool entries = new BytePool();
+  private final CodeUnpacker unpacker = new CodeUnpacker();
   private final List<Values> columns = new ArrayList<>();
   private int[] translation = {};
   private int columnCount;
@@ -260,7 +261,7 @@ final class RowBuffer {
     for (int column = 0; column < columnCount; column++) {
       Values values = columns.get(column);
       long[] codes = values.codes;
-      Runs.unpackCodes(run, column, codes, rowCount);
+      unpacker.unpackCodes(run, column, codes, rowCount);
       for (int i = 0; count < Runs.getRowCount(run) && i < count; i++) {
         codes[rowCount + i] = codes[rowCount + rows[i]];
       }

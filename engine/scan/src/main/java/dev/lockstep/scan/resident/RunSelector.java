@@ -10,6 +10,7 @@ import java.util.Arrays;
 /** Selects the rows of a run that are visible at a version and match a filter. Not thread-safe. */
 final class RunSelector implements CodedRows {
   private final RowLayout layout;
+  private final CodeUnpacker unpacker = new CodeUnpacker();
   private final long[] mask = new long[Runs.MASK_WORD_COUNT];
   private long[] codes = {};
   private int[] rows = {};
@@ -61,7 +62,7 @@ final class RunSelector implements CodedRows {
   /** Returns an array that starts with the selected rows, of which there is at least one. */
   int[] listRows() {
     if (rows.length < rowCount) {
-      rows = new int[computeCapacity()];
+      rows = new int[CodeUnpacker.computeCapacity(rowCount)];
     }
     int count = 0;
     for (int word = 0; word < Runs.countMaskWords(rowCount); word++) {
@@ -75,14 +76,14 @@ final class RunSelector implements CodedRows {
   /** Returns the codes of all rows of the run, valid until the next call. */
   long[] unpackColumn(int column) {
     if (codes.length < rowCount) {
-      codes = new long[computeCapacity()];
+      codes = new long[CodeUnpacker.computeCapacity(rowCount)];
     }
-    Runs.unpackCodes(run, column, codes, 0);
+    unpackColumn(column, codes, 0);
     return codes;
   }
 
-  private int computeCapacity() {
-    return Math.min(Runs.MAX_ROW_COUNT, 2 * rowCount);
+  void unpackColumn(int column, long[] target, int offset) {
+    unpacker.unpackCodes(run, column, target, offset);
   }
 
   @Override

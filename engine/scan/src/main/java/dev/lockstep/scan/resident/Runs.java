@@ -11,7 +11,6 @@ import dev.lockstep.scan.vector.Batch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 
 /**
  * Accesses runs by their addresses. A run is one native block with rows of one partition.
@@ -171,11 +170,18 @@ final class Runs {
     return (rowCount + Long.SIZE - 1) / Long.SIZE;
   }
 
+  /** Returns the bytes of each row's offset from the least code. */
+  static int getWidth(long run, int column) {
+    return readUnsignedByte(getHeader(run, column) + WIDTH);
+  }
+
+  /** Returns the address of those offsets. */
+  static long getData(long run, int column) {
+    return run + readInt(getHeader(run, column) + DATA_OFFSET);
+  }
+
   private static long getDataEnd(long run, int column) {
-    long header = getHeader(run, column);
-    return run
-        + readInt(header + DATA_OFFSET)
-        + (long) readUnsignedByte(header + WIDTH) * getRowCount(run);
+    return getData(run, column) + (long) getWidth(run, column) * getRowCount(run);
   }
 
   /** Returns a bit for each NULL among the 64 rows of {@code word}. */
@@ -206,54 +212,14 @@ final class Runs {
 
   /** A NULL has the code of another row, if there is one with a value. */
   static long getCode(long run, int column, int row) {
-    long header = getHeader(run, column);
-    long data = run + readInt(header + DATA_OFFSET);
-    return readLong(header + MIN_CODE)
-        + switch (readUnsignedByte(header + WIDTH)) {
+    long data = getData(run, column);
+    return getMinCode(run, column)
+        + switch (getWidth(run, column)) {
           case 0 -> 0;
           case 1 -> readUnsignedByte(data + row);
           case 2 -> readUnsignedShort(data + 2L * row);
           case 4 -> Integer.toUnsignedLong(readInt(data + 4L * row));
           default -> readLong(data + 8L * row);
         };
-  }
-
-  /** Writes the codes of all rows to {@code target}, from {@code offset} on. */
-  static void unpackCodes(long run, int column, long[] target, int offset) {
-    long header = getHeader(run, column);
-    long min = readLong(header + MIN_CODE);
-    long data = run + readInt(header + DATA_OFFSET);
-    int count = getRowCount(run);
-    switch (readUnsignedByte(header + WIDTH)) {
-      case 0 -> Arrays.fill(target, offset, offset + count, min);
-      case 1 -> unpackBytes(data, min, target, offset, count);
-      case 2 -> unpackShorts(data, min, target, offset, count);
-      case 4 -> unpackInts(data, min, target, offset, count);
-      default -> unpackLongs(data, min, target, offset, count);
-    }
-  }
-
-  private static void unpackBytes(long data, long min, long[] target, int offset, int count) {
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = min + readUnsignedByte(data + i);
-    }
-  }
-
-  private static void unpackShorts(long data, long min, long[] target, int offset, int count) {
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = min + readUnsignedShort(data + 2L * i);
-    }
-  }
-
-  private static void unpackInts(long data, long min, long[] target, int offset, int count) {
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = min + Integer.toUnsignedLong(readInt(data + 4L * i));
-    }
-  }
-
-  private static void unpackLongs(long data, long min, long[] target, int offset, int count) {
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = min + readLong(data + 8L * i);
-    }
   }
 }

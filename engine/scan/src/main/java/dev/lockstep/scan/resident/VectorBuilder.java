@@ -91,7 +91,7 @@ final class VectorBuilder {
 
   private void appendValues(RunSelector selector, long run, int @Nullable [] rows, int count) {
     if (kind == CodeKind.INTEGER && rows == null) {
-      Runs.unpackCodes(run, column, vector.getLongs(), size);
+      selector.unpackColumn(column, vector.getLongs(), size);
       return;
     }
     long[] codes = selector.unpackColumn(column);
