@@ -211,7 +211,8 @@ class RandomResidentTest extends ResidentTestBase {
   /** Whole minutes, so that rows tie with each other and with the floor. */
   private long chooseTime() {
     int kind = random.nextInt(100);
-    long offset = kind == 0 ? 1_000_000 : kind < 10 ? -random.nextInt(1_000) : -random.nextInt(40) / 38;
+    long offset =
+        kind == 0 ? 1_000_000 : kind < 10 ? -random.nextInt(1_000) : -random.nextInt(40) / 38;
     return (now / MINUTE + offset) * MINUTE;
   }
 }

@@ -86,7 +86,9 @@ class ResidentBenchmark extends ResidentTestBase {
     }
     ScanRequest request =
         createRequest(
-            Filter.and(List.of(selectKey(TENANT, 0), selectTimesFrom(now - 2 * MINUTE))), ID, AMOUNT);
+            Filter.and(List.of(selectKey(TENANT, 0), selectTimesFrom(now - 2 * MINUTE))),
+            ID,
+            AMOUNT);
     for (int round = 0; round < ROUND_COUNT; round++) {
       Cost cost = new Cost();
       long[] rowCount = {0};

@@ -26,6 +26,7 @@ final class DifferentialTest {
 
     assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
+    assertThat(counters.count(Counter.RESIDENT_SCANS)).isGreaterThan(10 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);
     assertThat(
             counters.count(Counter.SHARED_ERRORS) + counters.count(Counter.ORDER_DEPENDENT_ERRORS))

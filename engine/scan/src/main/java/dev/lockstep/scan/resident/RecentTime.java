@@ -69,6 +69,7 @@ final class RecentTime {
     return time == UNKNOWN
         ? TimeRange.ALL
         : new TimeRange(
-            LongMath.saturatedSubtract(time, lateMargin), LongMath.saturatedAdd(time, futureMargin));
+            LongMath.saturatedSubtract(time, lateMargin),
+            LongMath.saturatedAdd(time, futureMargin));
   }
 }

@@ -57,7 +57,8 @@ final class ResidentRows {
     this.floor = floor;
     this.sharedKeyIndex =
         layout.hasPrimaryKey() && !layout.hasLocalKeys() ? new PrimaryKeyIndex(memory) : null;
-    this.pages = new Partition[Math.ceilDiv(LANE_COUNT * layout.getPartitionCount(), 1 << PAGE_BITS)][];
+    this.pages =
+        new Partition[Math.ceilDiv(LANE_COUNT * layout.getPartitionCount(), 1 << PAGE_BITS)][];
   }
 
   RowLayout getLayout() {
@@ -106,7 +107,9 @@ final class ResidentRows {
     }
     for (int number : numbers) {
       @Nullable Partition[] page = pages[(LANE_COUNT * number) >>> PAGE_BITS];
-      for (int index = LANE_COUNT * number; page != null && index < LANE_COUNT * (number + 1); index++) {
+      for (int index = LANE_COUNT * number;
+          page != null && index < LANE_COUNT * (number + 1);
+          index++) {
         Partition partition = page[index & (page.length - 1)];
         if (partition != null) {
           visitor.accept(partition);

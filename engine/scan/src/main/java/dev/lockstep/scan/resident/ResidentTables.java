@@ -107,7 +107,8 @@ public final class ResidentTables {
     if (residency == null) {
       residency =
           tablesById.computeIfAbsent(
-              table.getId(), _ -> new TableResidency(environment, loadPermits, this::tryEvictRows, table));
+              table.getId(),
+              _ -> new TableResidency(environment, loadPermits, this::tryEvictRows, table));
     }
     TableResidency named = tablesByName.get(table.getName());
     // A read of an old version must not take the name from the table that has it now.
@@ -148,7 +149,9 @@ public final class ResidentTables {
     }
     RunRange range =
         new RunRange(
-            resident.getRowVersion(version.orElseThrow()), requested.partitions(), requested.times());
+            resident.getRowVersion(version.orElseThrow()),
+            requested.partitions(),
+            requested.times());
     requestEviction();
     if (!crossesFloor) {
       return createScan(context, rows, request, range);

@@ -71,7 +71,11 @@ final class TableResidency {
   private long previousPeriodFloor = ResidentRows.NO_FLOOR;
 
   /** {@code evictor} frees memory of a table above some bytes per scan, if there is one. */
-  TableResidency(ResidentEnvironment environment, Semaphore loadPermits, DoublePredicate evictor, Table table) {
+  TableResidency(
+      ResidentEnvironment environment,
+      Semaphore loadPermits,
+      DoublePredicate evictor,
+      Table table) {
     this.evictor = evictor;
     this.environment = environment;
     this.loadPermits = loadPermits;
@@ -103,7 +107,8 @@ final class TableResidency {
         // Each applied version from the start of these changes on has the same rows.
         found = OptionalLong.of(Math.min(version, current.getAppliedVersion()));
       } else if (changes != null
-          && current.applyChanges(context, new WriterContext(environment), changes, STATEMENT_GAP)) {
+          && current.applyChanges(
+              context, new WriterContext(environment), changes, STATEMENT_GAP)) {
         return OptionalLong.of(version);
       }
     } catch (RuntimeException e) {

@@ -72,6 +72,8 @@ final class ChaosRun {
     SplittableRandom random = new SplittableRandom(load.seed);
     List<FaultKind> round = new ArrayList<>();
     CounterTotal vectors = new CounterTotal(faults.getAdmin(), "lockstep_deletion_vectors_total");
+    CounterTotal residentScans =
+        new CounterTotal(faults.getAdmin(), "lockstep_resident_scans_total");
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     Thread.sleep(FaultRunner.FAULT_INTERVAL);
     while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, load.duration)) {
@@ -81,9 +83,12 @@ final class ChaosRun {
       }
       faults.runFault(round.removeLast(), random);
       vectors.readNodes();
+      residentScans.readNodes();
     }
     faults.printProgress(
         "compaction wrote at least %d deletion vectors".formatted(vectors.getTotal()));
+    faults.printProgress(
+        "at least %d scans read resident rows".formatted(residentScans.getTotal()));
   }
 
   private static void crashCluster(LocalCluster cluster) throws IOException, InterruptedException {

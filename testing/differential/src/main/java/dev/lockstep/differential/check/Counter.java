@@ -7,6 +7,8 @@ public enum Counter {
   COMPACTIONS,
   /** Those that the nodes have written since they started. */
   DELETION_VECTORS,
+  /** The nodes' scans of resident rows since they started. */
+  RESIDENT_SCANS,
   /** Results that were compared and equal. */
   EQUAL_RESULTS,
   /** Of the equal results, those with at least one row. */

@@ -99,7 +99,12 @@ public record DifferentialRun(
       for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
         future.get();
       }
-      counters.add(Counter.DELETION_VECTORS, Math.toIntExact(client.countDeletionVectors()));
+      counters.add(
+          Counter.DELETION_VECTORS,
+          Math.toIntExact(client.sumMetric("lockstep_deletion_vectors_total")));
+      counters.add(
+          Counter.RESIDENT_SCANS,
+          Math.toIntExact(client.sumMetric("lockstep_resident_scans_total")));
     }
     return new Summary(failedSeeds.stream().sorted().toList(), counters);
   }

@@ -65,9 +65,8 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** Returns how many deletion vectors the nodes have written since they started. */
-  public long countDeletionVectors() throws IOException, InterruptedException {
-    String name = "lockstep_deletion_vectors_total";
+  /** Returns the sum of a counter over all nodes. */
+  public long sumMetric(String name) throws IOException, InterruptedException {
     long sum = 0;
     for (URI nodeUrl : nodeUrls) {
       HttpRequest request =

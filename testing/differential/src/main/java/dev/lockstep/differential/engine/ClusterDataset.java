@@ -137,8 +137,8 @@ public final class ClusterDataset {
   /** Returns after {@link #VECTOR_TIMEOUT} if a merge has applied the deletes instead. */
   public void awaitDeletionVector() throws IOException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    long oldCount = client.countDeletionVectors();
-    while (client.countDeletionVectors() == oldCount
+    long oldCount = client.sumMetric("lockstep_deletion_vectors_total");
+    while (client.sumMetric("lockstep_deletion_vectors_total") == oldCount
         && stopwatch.elapsed().compareTo(VECTOR_TIMEOUT) < 0) {
       Thread.sleep(POLL_INTERVAL);
     }
