@@ -136,7 +136,15 @@ final class OwnMetadata {
     List<ColumnChunk> chunks = new ArrayList<>();
     for (int count = reader.startList(1, TYPE_STRUCT); count > 0 && reader.isValid(); count--) {
       reader.startStruct();
-      chunks.add(new ColumnChunk(reader.readLong(2)).setMeta_data(readChunkMetadata(reader)));
+      ColumnChunk chunk =
+          new ColumnChunk(reader.readLong(2)).setMeta_data(readChunkMetadata(reader));
+      if (reader.hasField(4)) {
+        chunk.setOffset_index_offset(reader.readLong(4)).setOffset_index_length(reader.readInt(5));
+      }
+      if (reader.hasField(6)) {
+        chunk.setColumn_index_offset(reader.readLong(6)).setColumn_index_length(reader.readInt(7));
+      }
+      chunks.add(chunk);
       reader.endStruct();
     }
     RowGroup rowGroup =

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one column of one row group, and computes its statistics. */
 public final class ColumnChunkEncoder {
-  private static final int MAX_PAGE_ROW_COUNT = 20_480;
-
   /** For fewer values, a dictionary page costs more time than it saves bytes. */
   private static final int MIN_DICTIONARY_VALUE_COUNT = 2_048;
 
@@ -127,9 +125,10 @@ public final class ColumnChunkEncoder {
 
   private void writeDataPages(Encoding encoding, PageWriter writer) {
     ByteSink page = writer.getPage();
+    int maxPageRowCount = writer.getMaxPageRowCount();
     int start = 0;
-    for (int firstRow = 0; firstRow < values.getRowCount(); firstRow += MAX_PAGE_ROW_COUNT) {
-      int rowCount = Math.min(MAX_PAGE_ROW_COUNT, values.getRowCount() - firstRow);
+    for (int firstRow = 0; firstRow < values.getRowCount(); firstRow += maxPageRowCount) {
+      int rowCount = Math.min(maxPageRowCount, values.getRowCount() - firstRow);
       BitSet nullRows =
           values.getNullCount() == 0
               ? values.getNullRows()
@@ -148,7 +147,7 @@ public final class ColumnChunkEncoder {
         HybridEncoder.writeRun(entryIndexes, start, end - start, bitWidth, page);
       }
       writer.writeDataPage(
-          rowCount, encoding, /* isOnlyPage= */ values.getRowCount() <= MAX_PAGE_ROW_COUNT);
+          rowCount, encoding, /* isOnlyPage= */ values.getRowCount() <= maxPageRowCount);
       start = end;
     }
   }

@@ -11,6 +11,7 @@ import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.metadata.CompactWriter;
 import dev.lockstep.parquet.metadata.ParquetTypes;
 import dev.lockstep.parquet.metadata.ThriftStructs;
+import dev.lockstep.parquet.write.PageIndexWriter.ChunkIndexes;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.format.Encoding;
@@ -38,16 +39,25 @@ final class FooterWriter {
     return rowGroupCount * columns.size();
   }
 
-  /** Adds a row group whose {@code chunks} follow each other from {@code offset} on. */
-  void addRowGroup(List<EncodedChunk> chunks, long offset) {
+  /**
+   * Adds a row group whose {@code chunks} follow each other from {@code offset} on.
+   *
+   * @param indexes one for each chunk, or none
+   */
+  void addRowGroup(List<EncodedChunk> chunks, long offset, List<ChunkIndexes> indexes) {
     CompactWriter writer = new CompactWriter(rowGroups).startStruct();
     writer.startList(1, TYPE_STRUCT, chunks.size());
     long chunkOffset = offset;
     long uncompressedBytes = 0;
-    for (EncodedChunk chunk : chunks) {
+    for (int index = 0; index < chunks.size(); index++) {
+      EncodedChunk chunk = chunks.get(index);
       writer.startStruct().writeLong(2, 0).startStruct(3);
       writeChunkMetadata(chunk, chunkOffset, writer);
-      writer.endStruct().endStruct();
+      writer.endStruct();
+      if (!indexes.isEmpty()) {
+        writeIndexLocations(indexes.get(index), writer);
+      }
+      writer.endStruct();
       chunkOffset += chunk.pages().compressedBytes();
       uncompressedBytes += chunk.pages().uncompressedBytes();
     }
@@ -58,6 +68,14 @@ final class FooterWriter {
         .writeLong(6, chunkOffset - offset)
         .endStruct();
     rowGroupCount++;
+  }
+
+  private static void writeIndexLocations(ChunkIndexes indexes, CompactWriter writer) {
+    writer.writeLong(4, indexes.offsetIndex().offset()).writeInt(5, indexes.offsetIndex().length());
+    PageIndexWriter.Location columnIndex = indexes.columnIndex();
+    if (columnIndex != null) {
+      writer.writeLong(6, columnIndex.offset()).writeInt(7, columnIndex.length());
+    }
   }
 
   private static void writeChunkMetadata(EncodedChunk chunk, long offset, CompactWriter writer) {

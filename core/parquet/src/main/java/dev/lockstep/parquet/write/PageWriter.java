@@ -3,6 +3,7 @@ package dev.lockstep.parquet.write;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.ImmutableIntArray;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.codec.ZstdContexts;
 import dev.lockstep.parquet.metadata.CompactWriter;
@@ -13,12 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses the pages of consecutive column chunks and appends them to a buffer. */
 final class PageWriter {
+  private static final int DEFAULT_PAGE_ROW_COUNT = 20_480;
+
   /** Below this size, setting up zstd costs the writer and every reader more than it saves. */
   private static final int MIN_COMPRESSED_PAGE_BYTES = 1024;
 
-  /** The pages of one chunk. Sizes include their headers. */
+  /** The pages of one chunk. Sizes include their headers, and offsets count from its start. */
   record Pages(
-      CompressionCodec codec, int dictionaryBytes, int compressedBytes, long uncompressedBytes) {}
+      CompressionCodec codec,
+      int dictionaryBytes,
+      int compressedBytes,
+      long uncompressedBytes,
+      ImmutableIntArray dataPageEnds) {}
 
   private final ByteSink output;
   private final CompactWriter headers;
@@ -28,11 +35,25 @@ final class PageWriter {
   private long savedBytes;
   private int chunkOffset;
   private int dictionaryBytes;
+  private int maxPageRowCount = DEFAULT_PAGE_ROW_COUNT;
+
+  /** Null unless the file gets a page index. */
+  private ImmutableIntArray.@Nullable Builder dataPageEnds;
 
   PageWriter(ByteSink output) {
     this.output = output;
     this.headers = new CompactWriter(output);
     this.chunkOffset = output.getSize();
+  }
+
+  /** Makes the pages small, and records where they end. */
+  void indexPages() {
+    maxPageRowCount = PageIndexWriter.PAGE_ROW_COUNT;
+    dataPageEnds = ImmutableIntArray.builder();
+  }
+
+  int getMaxPageRowCount() {
+    return maxPageRowCount;
   }
 
   /** Returns the buffer that receives the content of the next page. */
@@ -62,6 +83,9 @@ final class PageWriter {
     headers.startStruct(5).writeInt(1, rowCount).writeInt(2, encoding.getValue());
     headers.writeInt(3, Encoding.RLE.getValue()).writeInt(4, Encoding.RLE.getValue());
     finishPage(size);
+    if (dataPageEnds != null) {
+      dataPageEnds.add(getOffset());
+    }
   }
 
   /** Returns the stored size of the buffered page. A chunk's first page decides its codec. */
@@ -89,7 +113,13 @@ final class PageWriter {
   /** The next page starts a new chunk. */
   Pages finishChunk() {
     Pages pages =
-        new Pages(requireNonNull(codec), dictionaryBytes, getOffset(), getOffset() + savedBytes);
+        new Pages(
+            requireNonNull(codec),
+            dictionaryBytes,
+            getOffset(),
+            getOffset() + savedBytes,
+            dataPageEnds == null ? ImmutableIntArray.of() : dataPageEnds.build());
+    dataPageEnds = dataPageEnds == null ? null : ImmutableIntArray.builder();
     dictionaryBytes = 0;
     codec = null;
     savedBytes = 0;

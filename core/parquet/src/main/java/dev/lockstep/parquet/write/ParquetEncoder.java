@@ -1,6 +1,7 @@
 package dev.lockstep.parquet.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Builds one Parquet file in memory. Not thread-safe.
  *
  * <p>Most files hold a few hundred rows, so the fixed cost per file dominates. This class therefore
- * writes pages and the footer directly, with no page index, Bloom filter or schema copy. See
+ * writes pages and the footer directly, with no Bloom filter or schema copy. See
  * journal/parquet-encoding.md.
  */
 public final class ParquetEncoder {
@@ -59,6 +60,7 @@ public final class ParquetEncoder {
   private long decodedBytes;
   private long nullCount;
   private long drainedBytes;
+  private @Nullable PageIndexWriter pageIndex;
 
   public ParquetEncoder(List<Column> columns) {
     this(columns, EncodingProfile.PORTABLE);
@@ -125,6 +127,15 @@ public final class ParquetEncoder {
   }
 
   /**
+   * Gives the file small pages and a page index, so that a reader can fetch only the rows with one
+   * value of {@code keyColumn}. All rows must then be written by {@link #writeRows}.
+   */
+  public void indexPages(Column keyColumn) {
+    checkState(rowCount == 0, "rowCount=%s rows were written without a page index", rowCount);
+    pageIndex = new PageIndexWriter(columns.indexOf(keyColumn));
+  }
+
+  /**
    * Writes the rows of {@code buffers} whose indexes are {@code rows}. A row group ends at {@code
    * maxGroupRowCount} rows, or at {@link RowGroupLimits#TARGET_BYTES}.
    */
@@ -137,6 +148,9 @@ public final class ParquetEncoder {
       int start = end;
       int maxEnd = start + Math.min(rows.length - start, maxRowCount);
       int groupEnd = sizes.findEnd(rows, start, maxEnd, RowGroupLimits.TARGET_BYTES);
+      if (pageIndex != null) {
+        pageIndex.describeKeys(buffers, rows, start, groupEnd);
+      }
       writeRowGroup(
           groupEnd - start,
           (target, index) -> target.addRows(buffers.get(index), rows, start, groupEnd));
@@ -155,7 +169,11 @@ public final class ParquetEncoder {
     if (rowCount == 0) {
       reserveRows(groupRowCount);
     }
-    return new PageWriter(output);
+    PageWriter writer = new PageWriter(output);
+    if (pageIndex != null) {
+      writer.indexPages();
+    }
+    return writer;
   }
 
   /** Writes a row group, given the chunk of each column. */
@@ -167,7 +185,11 @@ public final class ParquetEncoder {
 
   /** Records the metadata of chunks whose pages were written from {@code offset} on. */
   private void addRowGroup(List<EncodedChunk> chunks, long offset) {
-    footer.addRowGroup(chunks, offset);
+    if (pageIndex == null) {
+      footer.addRowGroup(chunks, offset, List.of());
+    } else {
+      pageIndex.addRowGroup(chunks, offset);
+    }
     for (int index = 0; index < chunks.size(); index++) {
       EncodedChunk chunk = chunks.get(index);
       decodedBytes += chunk.decodedBytes();
@@ -190,7 +212,9 @@ public final class ParquetEncoder {
 
   /** Writes the footer and returns the file, without the bytes that were drained. */
   public byte[] finish() {
-
+    if (pageIndex != null) {
+      pageIndex.writeIndexes(output, drainedBytes, footer);
+    }
     int footerOffset = output.getSize();
     footer.writeFooter(rowCount, output);
     output.writeInt(output.getSize() - footerOffset);

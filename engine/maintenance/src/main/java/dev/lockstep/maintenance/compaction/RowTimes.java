@@ -163,9 +163,31 @@ final class RowTimes {
     return new Part(level, firstTime, lastTime, share);
   }
 
-  /** Returns those of the row indexes {@code rows} that are in {@code part}, in their order. */
-  int[] selectRows(int[] rows, Part part) {
-    return Arrays.stream(rows).filter(row -> part.containsTime(times.get(row))).toArray();
+  /** Returns the row indexes of {@code part} in each of {@code ranges} that has any, in order. */
+  List<int[]> selectRows(List<int[]> ranges, Part part) {
+    // Sorted rows are in random order here, and a bitmap stays in the processor's cache.
+    long[] bitmap = new long[Math.ceilDiv(times.length(), Long.SIZE)];
+    int selectedCount = 0;
+    for (int row = 0; row < times.length(); row++) {
+      if (part.containsTime(times.get(row))) {
+        bitmap[row / Long.SIZE] |= 1L << row;
+        selectedCount++;
+      }
+    }
+    List<int[]> selections = new ArrayList<>();
+    for (int[] range : ranges) {
+      int[] rows = new int[Math.min(selectedCount, range.length)];
+      int count = 0;
+      for (int row : range) {
+        if ((bitmap[row / Long.SIZE] >>> row & 1) != 0) {
+          rows[count++] = row;
+        }
+      }
+      if (count > 0) {
+        selections.add(count == rows.length ? rows : Arrays.copyOf(rows, count));
+      }
+    }
+    return selections;
   }
 
   /** Returns the filter that exactly the rows of {@code part} satisfy. */

@@ -270,10 +270,9 @@ final class TableRewriter {
     }
     List<DataFile> files = new ArrayList<>();
     for (RowTimes.Part part : parts) {
-      ranges.stream()
-          .map(range -> times.selectRows(range, part))
-          .filter(rows -> rows.length > 0)
-          .forEach(rows -> files.add(stageRows(batches, rows).withLevel(part.level())));
+      for (int[] rows : times.selectRows(ranges, part)) {
+        files.add(stageRows(batches, rows).withLevel(part.level()));
+      }
     }
     return files;
   }
@@ -285,7 +284,18 @@ final class TableRewriter {
         schema,
         rows.length,
         /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(),
-        encoder -> batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder));
+        encoder -> {
+          findIndexedColumn(rows.length).ifPresent(encoder::indexPages);
+          batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder);
+        });
+  }
+
+  /** Returns the column by which history is looked up, if the output is large enough to stay. */
+  private Optional<Column> findIndexedColumn(int rowCount) {
+    return sortColumns.stream()
+        .findFirst()
+        .filter(column -> !OutputRanges.isTime(column) && !schema.hasPrimaryKey())
+        .filter(_ -> rowCount >= ROW_GROUP_ROW_COUNT && inputWeight >= weights.getLargeWeight());
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

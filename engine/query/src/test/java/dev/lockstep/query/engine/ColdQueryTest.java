@@ -3,17 +3,29 @@ package dev.lockstep.query.engine;
 import static dev.lockstep.query.engine.TestWarehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.query.QueryConfig;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RequestType;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The store requests and bytes of each form of query, with empty caches, in both executors. */
 final class ColdQueryTest extends EngineTestBase {
@@ -109,6 +121,37 @@ final class ColdQueryTest extends EngineTestBase {
         "[" + expectedValue + "]",
         maxRequestCount,
         chunkCount);
+  }
+
+  @Test
+  void fetchesTheFootersOfARowPolicysScanConcurrently(@TempDir Path cacheDirectory) {
+    warehouse.editPolicy("f.events", "p", "tenant = lockstep_claim('tenant')");
+    CountDownLatch requests = new CountDownLatch(DAY_COUNT);
+    AtomicInteger timeoutCount = new AtomicInteger();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public byte[] getRange(String key, long offset, int length) {
+            requests.countDown();
+            if (!Uninterruptibles.awaitUninterruptibly(requests, Duration.ofSeconds(5))) {
+              timeoutCount.incrementAndGet();
+            }
+            return super.getRange(key, offset, length);
+          }
+        };
+    QueryContext context =
+        warehouse.createTenantContext(warehouse.getSnapshot(), Map.of("tenant", "9"));
+
+    try (QueryEngine reader =
+        new DuckDbQueryEngine(QueryConfig.createDefault(cacheDirectory), store)) {
+      assertThat(
+              format(
+                  reader
+                      .execute(context, "SELECT sum(tenant) FROM f.events", List.of())
+                      .readAllRows()))
+          .isEqualTo(Integer.toString(9 * ROWS_PER_TENANT * DAY_COUNT));
+    }
+    assertThat(timeoutCount).hasValue(0);
   }
 
   @Test

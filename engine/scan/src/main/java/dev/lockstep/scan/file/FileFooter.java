@@ -12,6 +12,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.metadata.ChunkLocation;
+import dev.lockstep.parquet.metadata.PageIndex;
 import dev.lockstep.parquet.metadata.ParquetColumn;
 import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.parquet.read.ValueSizes;
@@ -47,6 +48,9 @@ record FileFooter(
 
   /** A filter or a rewrite can hold all columns of a segment at once. */
   private static final long MAX_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
+  /** Up to this size, one request caches the page indexes of all row groups for all lookups. */
+  private static final int MAX_SHARED_INDEX_BYTES = 128 << 10;
 
   private static final int BYTES_PER_FILE = 600;
   private static final int BYTES_PER_COLUMN = 200;
@@ -105,6 +109,7 @@ record FileFooter(
     Set<Integer> uncheckedIds = hasFileBounds ? Set.of() : file.listUncheckedColumnIds();
     List<Column> checkedColumns =
         tableColumns.stream().filter(column -> !uncheckedIds.contains(column.id())).toList();
+    List<PageIndex.Location> indexes = listPageIndexes();
     long firstPosition = 0;
     for (int index = 0; index < rowGroups.size(); index++) {
       RowGroup rowGroup = rowGroups.get(index);
@@ -117,7 +122,13 @@ record FileFooter(
               ? columnId -> fileBounds.findColumn(columnId)
               : computeBounds(rowGroup, source, checkedColumns);
       Segment.RowGroupInfo info =
-          new Segment.RowGroupInfo(index, firstPosition, rowCount, chunks, bounds);
+          new Segment.RowGroupInfo(
+              index,
+              firstPosition,
+              rowCount,
+              chunks,
+              bounds,
+              indexes.isEmpty() ? null : createPageIndex(source, indexes, index, checkedColumns));
       firstPosition += rowCount;
       long firstRow = 0;
       for (long endRow : listSegmentEnds(context, source, info)) {
@@ -126,6 +137,41 @@ record FileFooter(
       }
     }
     return List.copyOf(segments);
+  }
+
+  /** Returns the index of each row group, or none unless this is a large file of compaction. */
+  private List<PageIndex.Location> listPageIndexes() {
+    if (blocks == null || !footer.isFromOwnEncoder() || !file.listUncheckedColumnIds().isEmpty()) {
+      return List.of();
+    }
+    List<RowGroup> rowGroups = footer.getRowGroups();
+    List<PageIndex.Location> indexes =
+        rowGroups.stream()
+            .flatMap(rowGroup -> PageIndex.Location.find(rowGroup).stream())
+            .filter(index -> index.offset() >= 0 && index.getEnd() <= blocks.getBodyLength())
+            .toList();
+    return indexes.size() == rowGroups.size() ? indexes : List.of();
+  }
+
+  /** Returns null if the table has dropped the key column. */
+  private @Nullable IndexedPages createPageIndex(
+      Segment.Source source,
+      List<PageIndex.Location> indexes,
+      int rowGroupIndex,
+      List<Column> tableColumns) {
+    PageIndex.Location location = indexes.get(rowGroupIndex);
+    FileRange all = source.createRange(indexes.getFirst().offset(), indexes.getLast().getEnd());
+    FileRange range =
+        all.end() - all.start() <= MAX_SHARED_INDEX_BYTES
+            ? all
+            : source.createRange(location.offset(), location.getEnd());
+    for (Column column : tableColumns) {
+      int index = source.findColumnIndex(column.id());
+      if (index >= 0 && columns.get(index).getIndex() == location.keyColumnIndex()) {
+        return new IndexedPages(location, column, range);
+      }
+    }
+    return null;
   }
 
   /** Returns the row after each segment of {@code rowGroup}, in ascending order. */

@@ -18,7 +18,9 @@ import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.column.DictionaryColumn;
 import dev.lockstep.scan.column.KeyIndex;
+import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.vector.Batch;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,9 @@ public final class Segment implements BoundsSource {
   /** The largest row group that common writers produce by default. */
   static final int MAX_ROW_COUNT = 1 << 20;
 
+  private static final int BYTES_PER_SLICE = 1_000;
+  private static final int BYTES_PER_PAGE_RANGE = 80;
+
   private static final Supplier<DecodedColumn> NULL_COLUMN =
       Suppliers.memoize(() -> DecodedColumn.ofNulls(MAX_ROW_COUNT));
 
@@ -55,6 +60,10 @@ public final class Segment implements BoundsSource {
           ? columnId - 1
           : Ints.indexOf(columnIds, columnId);
     }
+
+    FileRange createRange(long start, long end) {
+      return new FileRange(file.location(), start, end, blocks);
+    }
   }
 
   /** Identifies a segment, by the identity of its source, and a filter. */
@@ -71,13 +80,18 @@ public final class Segment implements BoundsSource {
       long firstPosition,
       long rowCount,
       List<ChunkLocation> chunks,
-      BoundsSource bounds) {}
+      BoundsSource bounds,
+      @Nullable IndexedPages pageIndex) {}
 
   private final Source source;
   private final RowGroupInfo rowGroup;
   private final long firstRow;
   private final long baseRow;
   private final int rowCount;
+
+  /** The pages that hold the rows, or null if columns are read from whole chunks. */
+  private final IndexedPages.@Nullable Run pages;
+
   private final AtomicReferenceArray<@Nullable CacheSlot<DecodedColumn>> columnSlots;
   private final Map<List<ColumnRef>, CacheSlot<KeyIndex>> keyIndexes = new ConcurrentHashMap<>(1);
   private final Map<Long, CacheSlot<Optional<FileHandle>>> partialsByRollupId =
@@ -90,10 +104,17 @@ public final class Segment implements BoundsSource {
   private Map<FileRange, byte[]> fetchedChunks = Map.of();
 
   Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
-    this(source, rowGroup, firstRow, firstRow, rowCount);
+    this(source, rowGroup, firstRow, firstRow, rowCount, null);
   }
 
-  private Segment(Source source, RowGroupInfo rowGroup, long baseRow, long firstRow, int rowCount) {
+  private Segment(
+      Source source,
+      RowGroupInfo rowGroup,
+      long baseRow,
+      long firstRow,
+      int rowCount,
+      IndexedPages.@Nullable Run pages) {
+    this.pages = pages;
     this.baseRow = baseRow;
     this.source = source;
     this.rowGroup = rowGroup;
@@ -107,6 +128,7 @@ public final class Segment implements BoundsSource {
   private Segment(Segment shared, Map<FileRange, byte[]> fetchedChunks) {
     this.source = shared.source;
     this.rowGroup = shared.rowGroup;
+    this.pages = shared.pages;
     this.baseRow = shared.baseRow;
     this.firstRow = shared.firstRow;
     this.rowCount = shared.rowCount;
@@ -123,7 +145,7 @@ public final class Segment implements BoundsSource {
     Segment segment =
         new Segment(
                 new Source(store, file, null, Ints.toArray(file.columnIds()), List.of()),
-                new RowGroupInfo(0, 0, rows.rowCount(), List.of(), _ -> null),
+                new RowGroupInfo(0, 0, rows.rowCount(), List.of(), _ -> null, null),
                 0,
                 rows.rowCount())
             .createPinnedView(Map.of());
@@ -173,7 +195,43 @@ public final class Segment implements BoundsSource {
    * Returns a segment with the rows from {@code start} to before {@code end}, and nothing decoded.
    */
   public Segment createSlice(int start, int end) {
-    return new Segment(source, rowGroup, baseRow, firstRow + start, end - start);
+    return new Segment(source, rowGroup, baseRow, firstRow + start, end - start, pages);
+  }
+
+  /** Returns whether the page index may show that only some pages match {@code lookup}. */
+  public boolean canSelectPages(CompiledFilter lookup) {
+    IndexedPages pageIndex = rowGroup.pageIndex;
+    if (pageIndex == null || !isRowGroupOfLargeFile()) {
+      return false;
+    }
+    List<ColumnRef> columns = new ArrayList<>();
+    lookup.collectColumns(this, columns);
+    return columns.stream().anyMatch(column -> column.id() == pageIndex.keyColumn().id());
+  }
+
+  /**
+   * Returns the slice of the pages that may match {@code lookup}, which fetches no other pages. It
+   * needs {@link #canSelectPages}, and may block.
+   */
+  public Segment selectPages(ScanContext context, CompiledFilter lookup) {
+    IndexedPages pageIndex = requireNonNull(rowGroup.pageIndex);
+    int keyId = pageIndex.keyColumn().id();
+    IndexedPages.Run run =
+        pageIndex.selectPages(
+            context, source, rowGroup, keys -> lookup.mayMatch(id -> id == keyId ? keys : null));
+    return new Segment(
+        source, rowGroup, baseRow, run.firstRow(), (int) (run.endRow() - run.firstRow()), run);
+  }
+
+  /** Returns whether this is a result of {@link #selectPages}. */
+  public boolean isRunOfPages() {
+    return pages != null && rowCount == pages.endRow() - pages.firstRow();
+  }
+
+  /** Returns about the heap of a slice, without its columns. */
+  public long estimateSliceBytes() {
+    return BYTES_PER_SLICE
+        + (pages == null ? 0 : (long) pages.pagesByColumnIndex().size() * BYTES_PER_PAGE_RANGE);
   }
 
   /** Returns the slot for a slice that has all rows that match {@code lookup}. */
@@ -286,7 +344,19 @@ public final class Segment implements BoundsSource {
   }
 
   FileRange getRange(int columnIndex) {
-    return ChunkSource.getFirstRange(source, rowGroup.chunks.get(columnIndex));
+    return ChunkSource.getFirstRange(source, getChunk(columnIndex));
+  }
+
+  /** Returns the column's chunk, or only those of its pages that were selected. */
+  private ChunkLocation getChunk(int columnIndex) {
+    ChunkLocation whole = rowGroup.chunks.get(columnIndex);
+    return pages == null ? whole : pages.pagesByColumnIndex().getOrDefault(columnIndex, whole);
+  }
+
+  private long getFirstRowInChunk(int columnIndex) {
+    return pages != null && pages.pagesByColumnIndex().containsKey(columnIndex)
+        ? firstRow - pages.firstRow()
+        : firstRow;
   }
 
   /** Returns whether {@link #getRange} has all of the column's chunk. */
@@ -307,8 +377,7 @@ public final class Segment implements BoundsSource {
       return createMissingColumn(column.id());
     }
     context.checkActive();
-    ChunkSource chunk =
-        new ChunkSource(context, source, index, rowGroup.chunks.get(index), fetchedChunks);
+    ChunkSource chunk = new ChunkSource(context, source, index, getChunk(index), fetchedChunks);
     source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
     if (pinnedColumns != null) {
       decoded = decodeColumn(index, column.scale(), chunk);
@@ -386,9 +455,9 @@ public final class Segment implements BoundsSource {
                   VectorDecoder.decodeRows(
                       bytes,
                       source.columns.get(index),
-                      rowGroup.chunks.get(index),
+                      getChunk(index),
                       scale,
-                      firstRow,
+                      getFirstRowInChunk(index),
                       buffer));
           if (!decoded.getCodes().retainsArray(buffer)) {
             DecodingBuffers.releaseBuffer(buffer);

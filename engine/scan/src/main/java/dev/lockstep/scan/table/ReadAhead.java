@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,13 +209,29 @@ final class ReadAhead {
     addLoad(new Load(split), CompletableFuture.completedFuture(List.of(split)));
   }
 
-  /** Brings {@code ranges} into the caches, and parses the footer of a large file. */
-  void startFetch(Split split, List<FileRange> ranges) {
+  /**
+   * Brings {@code ranges} into the caches, and parses the footer of a large file.
+   *
+   * @param columns those for which a segment needs {@code ranges}
+   */
+  void startFetch(Split split, List<ColumnRef> columns, List<FileRange> ranges) {
     Load load = new Load(split);
     load.diskBytes = sumLengths(ranges);
     diskBytes += load.diskBytes;
     recordFetch(load, ranges);
-    CompletableFuture<Boolean> fetched = store.prefetchRanges(context, ranges, isBulk());
+    boolean isBulk = isBulk();
+    if (split instanceof SegmentSplit segment) {
+      addLoad(
+          load,
+          loadSegment(
+              segment,
+              columns,
+              ranges,
+              (rows, remote) ->
+                  store.prefetchRanges(context, remote, isBulk).thenApply(_ -> List.of(rows))));
+      return;
+    }
+    CompletableFuture<Boolean> fetched = store.prefetchRanges(context, ranges, isBulk);
     addLoad(
         load,
         split instanceof ScanEntry entry && isInLargeFile(split)
@@ -247,12 +264,40 @@ final class ReadAhead {
             && fetchedBytes <= share * store.getDiskCapacityBytes() / 2;
     addLoad(
         load,
-        store
-            .fetchContents(context, ranges, isBulk, writesToDisk)
-            .thenApplyAsync(
-                chunks -> preparer.prepareSegment(split, filter, chunks, isBulk),
-                Futures.VIRTUAL_THREADS));
+        loadSegment(
+            split,
+            columns,
+            ranges,
+            (rows, remote) ->
+                store
+                    .fetchContents(context, remote, isBulk, writesToDisk)
+                    .thenApplyAsync(
+                        chunks -> preparer.prepareSegment(rows, filter, chunks, isBulk),
+                        Futures.VIRTUAL_THREADS)));
     return true;
+  }
+
+  /**
+   * Passes {@code split} and its remote {@code ranges}, or only its matching pages, to {@code
+   * loader}.
+   */
+  private CompletableFuture<List<Split>> loadSegment(
+      SegmentSplit split,
+      List<ColumnRef> columns,
+      List<FileRange> ranges,
+      BiFunction<SegmentSplit, List<FileRange>, CompletableFuture<List<Split>>> loader) {
+    if (!preparer.canSelectPages(split, ranges)) {
+      return loader.apply(split, ranges);
+    }
+    return CompletableFuture.supplyAsync(() -> preparer.selectPages(split), Futures.VIRTUAL_THREADS)
+        .thenCompose(
+            pages ->
+                pages.getRowCount() == 0
+                    ? CompletableFuture.completedFuture(List.of())
+                    : loader.apply(
+                        pages,
+                        store.selectRemoteRanges(
+                            context, pages.segment().listRequiredRanges(columns))));
   }
 
   private boolean isBulk() {

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.PackedCodes;
@@ -21,10 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Decodes the segments of one scan ahead of its readers. Thread-safe.
  *
  * <p>In a table that is larger than the memory cache, a lookup decodes and caches only the slice of
- * a row group from its first to its last match. See journal/cold-scans.md.
+ * a row group from its first to its last match. With a page index, it also fetches only the pages
+ * of those rows. See journal/cold-scans.md and journal/page-indexes.md.
  */
 final class SegmentPreparer {
-  private static final int BYTES_PER_SLICE = 1_000;
+  /** Smaller chunks cost less than their page index and then their pages. */
+  private static final int MIN_INDEXED_RANGE_BYTES = 256 << 10;
 
   private final ScanContext context;
   private final DeletionVectors deletions;
@@ -88,7 +92,28 @@ final class SegmentPreparer {
    */
   SegmentSplit findSlice(SegmentSplit split) {
     Segment slice = lookup == null ? null : split.segment().getSliceSlot(lookup).get();
-    return slice == null ? split : new SegmentSplit(split.entry(), slice);
+    if (slice == null) {
+      return split;
+    }
+    SegmentSplit narrowed = new SegmentSplit(split.entry(), slice);
+    return slice.isRunOfPages() && slice.getRowCount() > 0 ? findSlice(narrowed) : narrowed;
+  }
+
+  /** Returns whether {@link #selectPages} may save most of one of {@code ranges}. */
+  boolean canSelectPages(SegmentSplit split, List<FileRange> ranges) {
+    return lookup != null
+        && ranges.stream().anyMatch(range -> range.getLength() >= MIN_INDEXED_RANGE_BYTES)
+        && split.segment().canSelectPages(lookup);
+  }
+
+  /** Returns the pages with all matching rows, or {@code split} if they are most. It may block. */
+  SegmentSplit selectPages(SegmentSplit split) {
+    Segment slice = split.segment().selectPages(context, requireNonNull(lookup));
+    if (slice.getRowCount() > split.getRowCount() / 2) {
+      return split;
+    }
+    split.segment().getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
+    return new SegmentSplit(split.entry(), slice);
   }
 
   /** Returns a pinned view with the matching rows of {@code split}, or nothing if none matches. */
@@ -111,10 +136,10 @@ final class SegmentPreparer {
   private Optional<Segment> decodeSegment(
       Segment segment, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
-    if (lookup != null && segment.isRowGroupOfLargeFile()) {
+    if (lookup != null && (segment.isRowGroupOfLargeFile() || segment.isRunOfPages())) {
       Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
       if (slice.getRowCount() <= segment.getRowCount() / 2) {
-        segment.getSliceSlot(lookup).set(slice, BYTES_PER_SLICE);
+        segment.getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
         pinned = slice.createPinnedView(chunks);
       }
     }

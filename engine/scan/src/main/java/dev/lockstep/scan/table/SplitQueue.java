@@ -9,6 +9,7 @@ import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.table.ReadAhead.Demand;
@@ -16,10 +17,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -54,6 +57,8 @@ final class SplitQueue {
 
   /** If it {@link #keepsStoredOrder}, the segments of a fetched file, which precede all loads. */
   private final Queue<Split> fetchedSegments = new ArrayDeque<>(0);
+
+  private final Set<Split> prefetchedFiles = new HashSet<>(0);
 
   /** Null while all splits have been in memory. */
   private @Nullable ReadAhead readAhead;
@@ -401,8 +406,37 @@ final class SplitQueue {
     }
     // The segment of a small file that was fetched is no hit.
     hitCount -= split instanceof ScanEntry && !ReadAhead.isInLargeFile(split) ? 1 : 0;
-    getReadAhead().startFetch(split, remote);
+    getReadAhead()
+        .startFetch(
+            split,
+            split instanceof SegmentSplit segment
+                ? listRequiredColumns(segment.segment())
+                : List.of(),
+            remote);
+    if (keepsStoredOrder && getReadAhead().isLoadingFooter()) {
+      prefetchFooters();
+    }
     return true;
+  }
+
+  /**
+   * In stored order, no load starts behind that of a footer. Without this, a cold scan would wait
+   * for one footer after another. See journal/page-indexes.md.
+   */
+  private void prefetchFooters() {
+    List<FileRange> ranges =
+        pending.stream()
+            .filter(split -> split instanceof ScanEntry entry && !entry.getEntry().isDelete())
+            .filter(split -> ReadAhead.isInLargeFile(split) && filter.mayMatch(split))
+            .limit(getReadAhead().getWindow() - 1L)
+            .filter(prefetchedFiles::add)
+            .flatMap(split -> listRequiredRanges(split).stream())
+            .toList();
+    FileStore store = view.getStore();
+    // A request that fails is repeated, and fails the scan, only if its file is read.
+    var _ =
+        store.prefetchRanges(
+            context, store.selectRemoteRanges(context, ranges), /* isBulk= */ false);
   }
 
   private static boolean isUnreadNode(Split split) {

@@ -1,0 +1,114 @@
+package dev.lockstep.parquet.write;
+
+import com.google.common.primitives.ImmutableIntArray;
+import dev.lockstep.parquet.codec.ByteSink;
+import dev.lockstep.parquet.metadata.ThriftStructs;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.BoundaryOrder;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TBase;
+
+/**
+ * Collects Parquet's page index of one file: for each row group, a {@code ColumnIndex} of the key
+ * column and then an {@code OffsetIndex} of every column. See journal/page-indexes.md.
+ */
+@SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
+final class PageIndexWriter {
+  /**
+   * All columns start their pages at the same rows. Such a page fills about two checksum blocks.
+   */
+  static final int PAGE_ROW_COUNT = 4_096;
+
+  /** The file offset and the length of a serialized index. */
+  record Location(long offset, int length) {}
+
+  /** {@code columnIndex} is null for all but the key column. */
+  record ChunkIndexes(Location offsetIndex, @Nullable Location columnIndex) {}
+
+  /** {@code keyIndex} is null if a page has no statistics. */
+  private record RowGroup(List<EncodedChunk> chunks, long offset, @Nullable ColumnIndex keyIndex) {}
+
+  private final int keyColumnIndex;
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private @Nullable ColumnIndex nextKeyIndex;
+
+  PageIndexWriter(int keyColumnIndex) {
+    this.keyColumnIndex = keyColumnIndex;
+  }
+
+  /** Computes the bounds of the pages of the next row group, which has the given {@code rows}. */
+  void describeKeys(List<ColumnBuffer> buffers, int[] rows, int start, int end) {
+    ColumnBuffer keys = buffers.get(keyColumnIndex);
+    ColumnIndex index = new ColumnIndex().setBoundary_order(BoundaryOrder.UNORDERED);
+    ColumnBuffer page = new ColumnBuffer(keys.getColumn(), PAGE_ROW_COUNT);
+    for (int first = start; first < end; first += PAGE_ROW_COUNT) {
+      page = page.reuseMemory(keys.getColumn());
+      page.addRows(keys, rows, first, Math.min(end, first + PAGE_ROW_COUNT));
+      Statistics statistics = new ChunkStatistics(page, page.getNullCount()).toParquet();
+      boolean hasOnlyNulls = page.getValueCount() == 0;
+      if (!hasOnlyNulls && !statistics.isSetMin_value()) {
+        nextKeyIndex = null;
+        return;
+      }
+      index.addToNull_pages(hasOnlyNulls);
+      index.addToMin_values(
+          ByteBuffer.wrap(hasOnlyNulls ? new byte[0] : statistics.getMin_value()));
+      index.addToMax_values(
+          ByteBuffer.wrap(hasOnlyNulls ? new byte[0] : statistics.getMax_value()));
+      index.addToNull_counts(statistics.getNull_count());
+    }
+    nextKeyIndex = index;
+  }
+
+  /** Adds a row group whose {@code chunks} follow each other from {@code offset} on. */
+  void addRowGroup(List<EncodedChunk> chunks, long offset) {
+    rowGroups.add(new RowGroup(chunks, offset, nextKeyIndex));
+    nextKeyIndex = null;
+  }
+
+  /**
+   * Appends the indexes to {@code output}, and then adds the row groups to {@code footer}.
+   *
+   * @param outputOffset the file offset of the start of {@code output}
+   */
+  void writeIndexes(ByteSink output, long outputOffset, FooterWriter footer) {
+    for (RowGroup rowGroup : rowGroups) {
+      Location keyIndex =
+          rowGroup.keyIndex == null ? null : writeIndex(rowGroup.keyIndex, output, outputOffset);
+      List<ChunkIndexes> indexes = new ArrayList<>();
+      long chunkOffset = rowGroup.offset;
+      for (EncodedChunk chunk : rowGroup.chunks) {
+        indexes.add(
+            new ChunkIndexes(
+                writeIndex(createOffsetIndex(chunk.pages(), chunkOffset), output, outputOffset),
+                indexes.size() == keyColumnIndex ? keyIndex : null));
+        chunkOffset += chunk.pages().compressedBytes();
+      }
+      footer.addRowGroup(rowGroup.chunks, rowGroup.offset, indexes);
+    }
+  }
+
+  private static OffsetIndex createOffsetIndex(PageWriter.Pages pages, long chunkOffset) {
+    OffsetIndex index = new OffsetIndex();
+    ImmutableIntArray ends = pages.dataPageEnds();
+    for (int page = 0; page < ends.length(); page++) {
+      int start = page == 0 ? pages.dictionaryBytes() : ends.get(page - 1);
+      index.addToPage_locations(
+          new PageLocation(
+              chunkOffset + start, ends.get(page) - start, (long) page * PAGE_ROW_COUNT));
+    }
+    return index;
+  }
+
+  private static Location writeIndex(TBase<?, ?> index, ByteSink output, long outputOffset) {
+    int start = output.getSize();
+    new ThriftStructs(output).writeStruct(index);
+    return new Location(outputOffset + start, output.getSize() - start);
+  }
+}
