@@ -16,6 +16,9 @@ public final class PackedCodes {
   /** With fewer candidates in a block, testing each is faster than testing all rows. */
   private static final int MIN_DENSE_ROW_COUNT = 12;
 
+  /** Fewer rows are tested faster than a statement opens their segment. */
+  private static final int MIN_SUMMARIZED_ROW_COUNT = 1_024;
+
   private final int rowCount;
   private final long base;
   private final long maxCode;
@@ -30,6 +33,9 @@ public final class PackedCodes {
   // The least and the greatest code in turn. Without a code, the least exceeds the greatest.
   private final long[] blockBounds;
   private final long[] groupBounds;
+
+  /** Has the bit of each code's low bits. See {@link #mayMatch}. */
+  private volatile long @Nullable [] presentCodeWords;
 
   PackedCodes(long[] codes, BitSet nulls) {
     rowCount = codes.length;
@@ -224,6 +230,40 @@ public final class PackedCodes {
   public boolean isCoveredBy(CodeRanges ranges) {
     int index = hasNulls() ? -1 : ranges.findOverlap(base, maxCode);
     return index >= 0 && ranges.getLower(index) <= base && maxCode <= ranges.getUpper(index);
+  }
+
+  /**
+   * Returns false only if no code lies in {@code ranges}. A commit's rows are unsorted, so bounds
+   * exclude no tenant, although most are absent. The first lookup of one value in such rows
+   * therefore records their codes, in at most one bit per row.
+   */
+  public boolean mayMatch(CodeRanges ranges) {
+    int index = ranges.findOverlap(base, maxCode);
+    if (index < 0) {
+      return false;
+    }
+    long code = ranges.getLower(index);
+    boolean isOneValue =
+        code == ranges.getUpper(index)
+            && (code == maxCode || ranges.findOverlap(code + 1, maxCode) < 0);
+    if (!isOneValue || rowCount < MIN_SUMMARIZED_ROW_COUNT || !isUnsorted()) {
+      return true;
+    }
+    long[] words = presentCodeWords;
+    if (words == null) {
+      words = new long[Integer.highestOneBit(rowCount) / Long.SIZE];
+      for (int row = 0; row < rowCount; row++) {
+        long rowCode = getCode(row);
+        words[(int) (rowCode >>> 6) & (words.length - 1)] |= 1L << rowCode;
+      }
+      presentCodeWords = words;
+    }
+    return (words[(int) (code >>> 6) & (words.length - 1)] >>> code & 1) != 0;
+  }
+
+  /** Returns whether the first block has codes above the least of the last one. */
+  private boolean isUnsorted() {
+    return blockBounds[1] > blockBounds[blockBounds.length - 2];
   }
 
   public boolean mayMatchGroup(int group, CodeRanges ranges) {

@@ -279,6 +279,9 @@ final class ColumnFilter implements CompiledFilter {
         loadedColumns.computeIfAbsent(column, _ -> segment.loadOrderedColumn(context, column));
     CodeRanges codes =
         decoded instanceof DictionaryColumn dictionary ? dictionary.findCodes(ranges) : plainCodes;
+    if (!matchesNull && !decoded.getCodes().mayMatch(codes)) {
+      return RowMatcher.Constant.NONE;
+    }
     return decoded.getCodes().isCoveredBy(codes)
         ? RowMatcher.Constant.ALL
         : new CodeMatcher(decoded.getCodes(), codes, matchesNull);

@@ -29,6 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody {
   private static final int MAX_BUFFERED_BYTES = 128 << 10;
 
+  /**
+   * A large body gets a larger buffer while {@link #READ_AHEAD_BYTES} last. Each time the buffer is
+   * empty, the handler waits for the whole run queue of a busy node.
+   */
+  private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
+
+  private static final Semaphore READ_AHEAD_BYTES =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 32, 0, 256 << 20));
+
   /** Bounds the number of tiny chunks in the buffer. */
   private static final int CHUNK_OVERHEAD_BYTES = 256;
 
@@ -46,6 +55,7 @@ final class RequestBody {
   private final long declaredLength;
   private final Queue<ByteBuf> chunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger bufferedBytes = new AtomicInteger();
+  private final AtomicInteger readAheadBytes = new AtomicInteger();
   private final Semaphore events = new Semaphore(0);
   private volatile State state;
 
@@ -67,6 +77,11 @@ final class RequestBody {
   /** Opens the body. A declared length above {@code limit} is refused before anything is read. */
   InputStream openStream(Limits limit) {
     limit.checkValue(declaredLength);
+    int byteCount = Math.clamp(declaredLength - MAX_BUFFERED_BYTES, 0, MAX_READ_AHEAD_BYTES);
+    if (byteCount > 0 && !hasEnded() && READ_AHEAD_BYTES.tryAcquire(byteCount)) {
+      readAheadBytes.addAndGet(byteCount);
+      connection.getChannel().eventLoop().execute(connection::updateReading);
+    }
     return new LimitedInputStream(new BodyStream(), limit);
   }
 
@@ -107,7 +122,11 @@ final class RequestBody {
 
   /** Reading continues after the end, because only a read reveals that the client has left. */
   boolean isBufferFull() {
-    return !hasEnded() && bufferedBytes.get() >= MAX_BUFFERED_BYTES;
+    return !hasEnded() && bufferedBytes.get() >= getCapacity();
+  }
+
+  private int getCapacity() {
+    return MAX_BUFFERED_BYTES + readAheadBytes.get();
   }
 
   /** Takes ownership of {@code content}. For the event loop. */
@@ -140,6 +159,7 @@ final class RequestBody {
       chunk.release();
     }
     bufferedBytes.set(0);
+    READ_AHEAD_BYTES.release(readAheadBytes.getAndSet(0));
   }
 
   /** Returns the first chunk, or null at the end of the body. */
@@ -175,7 +195,7 @@ final class RequestBody {
       freedBytes += CHUNK_OVERHEAD_BYTES;
     }
     int previousBytes = bufferedBytes.getAndAdd(-freedBytes);
-    if (previousBytes >= MAX_BUFFERED_BYTES && previousBytes - freedBytes < MAX_BUFFERED_BYTES) {
+    if (previousBytes >= getCapacity() && previousBytes - freedBytes < getCapacity()) {
       connection.getChannel().eventLoop().execute(connection::updateReading);
     }
   }
