@@ -11,6 +11,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [entry-groups](entry-groups.md): Less metadata per commit
 - [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
 - [deletion-vectors](deletion-vectors.md): Resolving a delete once, without rewriting its files
+- [replaced-keys](replaced-keys.md): Random upserts without comparing all pairs of segments
 - [format-4](format-4.md): The additions of format 4, and the rules for each
 - [latest-by](latest-by.md): Keeping the row with the latest event time
 - [max-future](max-future.md): Wrong clocks in a `LATEST BY` table

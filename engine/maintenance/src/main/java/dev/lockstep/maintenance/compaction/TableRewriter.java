@@ -144,9 +144,13 @@ final class TableRewriter {
   }
 
   private long countLiveRows() {
-    return FileWeights.queryLong(
-        session, "SELECT count(*) FROM " + session.bindLiveRows(table, merge.inputs()));
-  }
+    return countRows(session.bindLiveRows(table, merge.inputs()));
+}
+
+/** All passes over one {@code relation} share their comparison of keys. */
+private long countRows(String relation) {
+ return FileWeights.queryLong(session, "SELECT count(*) FROM " + relation);
+}
 
   private int countRanges(long weight, long liveRowCount) {
     double liveWeight = (double) weight * liveRowCount / inputRowCount;
@@ -196,7 +200,7 @@ final class TableRewriter {
     if (countRanges(weight, inputRowCount) <= 1 && parts.size() <= 1) {
       return writeRanges(liveRows, columns, inputRowCount, /* rangeCount= */ 1);
     }
-    long liveRowCount = times == null ? countLiveRows() : times.getRowCount();
+    long liveRowCount = times == null ? countRows(liveRows) : times.getRowCount();
     List<DataFile> files = new ArrayList<>();
     if (times == null || parts.size() == 1) {
       files.addAll(writeRanges(liveRows, columns, liveRowCount, countRanges(weight, liveRowCount)));
