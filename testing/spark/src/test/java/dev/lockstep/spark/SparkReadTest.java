@@ -42,19 +42,23 @@ final class SparkReadTest extends SparkTestBase {
   private static final int BASE_EVENT_COUNT = 200_000;
 
   @Test
-void appliesDeleteFilesToLargeFiles() {
- String table = createDataset() + ".events";
- commitSql("CREATE TABLE %s (id BIGINT, note VARCHAR)".formatted(table));
- commitSql("INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(%d) t(i)".formatted(table, BASE_EVENT_COUNT));
- long version = commitSql("DELETE FROM %s WHERE id %% 1000 = 7".formatted(table));
- useWarehouse(version);
+  void appliesDeleteFilesToLargeFiles() {
+    String table = createDataset() + ".events";
+    commitSql("CREATE TABLE %s (id BIGINT, note VARCHAR)".formatted(table));
+    commitSql(
+        "INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(%d) t(i)"
+            .formatted(table, BASE_EVENT_COUNT));
+    long version = commitSql("DELETE FROM %s WHERE id %% 1000 = 7".formatted(table));
+    useWarehouse(version);
 
- assertThat(queryStrings("SELECT sum(record_count) FROM %s.delete_files".formatted(table), 0)).containsExactly("200");
- assertSameRows(version, "SELECT count(*) FROM " + table);
- assertSameRows(version, "SELECT sum(id), max(note) FROM %s WHERE id > 150000".formatted(table));
-}
+    assertThat(queryStrings("SELECT sum(record_count) FROM %s.delete_files".formatted(table), 0))
+        .containsExactly("200");
+    assertSameRows(version, "SELECT count(*) FROM " + table);
+    assertSameRows(version, "SELECT sum(id), max(note) FROM %s WHERE id > 150000".formatted(table));
+  }
 
-@Test void joinsRollupsToEventsDuringIngest() {
+  @Test
+  void joinsRollupsToEventsDuringIngest() {
     String dataset = createDataset();
     AtomicLong ingestVersion = new AtomicLong();
     commitSql(

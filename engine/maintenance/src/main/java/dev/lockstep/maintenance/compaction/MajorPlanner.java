@@ -93,11 +93,12 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     List<Supplier<Optional<CompactionPlan>>> searches =
         new ArrayList<>(
             List.of(
-                () -> vectors.findPlan(mayMark, now).or(() -> urgentPurge),
                 () ->
-                    planMerge(listUnsealedFiles())
-                        .or(() -> planPurge(listOutdatedFiles()))
+                    vectors
+                        .findPlan(mayMark, now)
+                        .or(() -> urgentPurge)
                         .or(() -> vectors.findUpsertPlan(isAvailable)),
+                () -> planMerge(listUnsealedFiles()).or(() -> planPurge(listOutdatedFiles())),
                 () -> planPurge(listFilesWithDueVectors(agedVersion, now)).or(() -> agedPurge)));
     // On a large table, each kind can stay due for hours, so they take turns at being first.
     Collections.rotate(searches, table.getManifestRef().hashCode());

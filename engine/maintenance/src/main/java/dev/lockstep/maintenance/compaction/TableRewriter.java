@@ -145,12 +145,12 @@ final class TableRewriter {
 
   private long countLiveRows() {
     return countRows(session.bindLiveRows(table, merge.inputs()));
-}
+  }
 
-/** All passes over one {@code relation} share their comparison of keys. */
-private long countRows(String relation) {
- return FileWeights.queryLong(session, "SELECT count(*) FROM " + relation);
-}
+  /** All passes over one {@code relation} share their comparison of keys. */
+  private long countRows(String relation) {
+    return FileWeights.queryLong(session, "SELECT count(*) FROM " + relation);
+  }
 
   private int countRanges(long weight, long liveRowCount) {
     double liveWeight = (double) weight * liveRowCount / inputRowCount;
