@@ -117,6 +117,7 @@ class ArrowColumnsTest {
           ['a', 'a longer text'][i % 2 + 1]; ['a', 'a longer text'][i % 2 + 1]::ENUM('a longer text', 'a')
           md5(i::VARCHAR); md5(i::VARCHAR)
           i % 3 = 0; i % 3 = 0
+          (i - 2500.5)::DECIMAL(9, 1); (i - 2500.5)::DECIMAL(38, 1)
           """)
   void hashesEqualValuesEquallyInAnyLayout(String expression, String other) throws Exception {
     HashCode expected = hashRows(selectWithNulls(expression), ROW_COUNT);
@@ -148,6 +149,9 @@ class ArrowColumnsTest {
             "(0, 'ab'), (1, NULL)",
             "(0, 'a' || chr(0)), (1, 'b')",
             "(0, 'a'::BLOB), (1, 'b'::BLOB)",
+            "(0.0, 'a'), (0.1, 'b')",
+            "(0.00, 'a'), (0.01, 'b')",
+            "(0.00, 'a'), (184467440737095516.17, 'b')",
             "(false, 'a'), (true, 'b')",
             "(0::DOUBLE, 'a'), (1, 'b')",
             "('-0.0'::DOUBLE, 'a'), (1, 'b')",
@@ -171,7 +175,7 @@ class ArrowColumnsTest {
           make_timestamp(-1) AS f, 'a longer tëxt' AS g, 'x'::BLOB AS h, 1.50 AS i, [1] AS j
         """;
 
-    assertThat(hashRows(row, 1).asLong()).isEqualTo(-3935448990101228710L);
+    assertThat(hashRows(row, 1).asLong()).isEqualTo(4699512749994343723L);
   }
 
   /** The Java client's content digest holds it. */

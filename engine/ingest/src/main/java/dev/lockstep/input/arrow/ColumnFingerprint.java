@@ -11,6 +11,7 @@ import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.ArrowUuid;
 import dev.lockstep.input.value.ExtensionNumber;
 import dev.lockstep.parquet.read.NestedValue;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
@@ -106,6 +108,11 @@ final class ColumnFingerprint {
           end,
           (row, bytes, offset, length) ->
               sums[column] += hashWord(hashBytes(bytes, offset, length) + bytesSeed, row));
+    } else if (vector instanceof DecimalVector decimals && ArrowCursor.storesValues(vector)) {
+      readDecimals(decimals, start, end - start);
+      long decimalSeed = getDecimalSeed(decimals.getScale());
+      VectorWords.visitValueRuns(
+          vector, start, end, (from, to) -> sums[column] += sumWords(decimalSeed, start, from, to));
     } else if (seed != 0) {
       VectorWords.readWords((BaseFixedWidthVector) vector, start, end - start, words);
       if (vector.getField().getType() instanceof ArrowType.Timestamp type) {
@@ -137,9 +144,22 @@ final class ColumnFingerprint {
     };
   }
 
+  private void readDecimals(DecimalVector decimals, int start, int count) {
+    int width = DecimalVector.TYPE_WIDTH;
+    ByteBuffer slots =
+        VectorWords.viewBytes(decimals.getDataBuffer(), (long) start * width, count * width);
+    for (int i = 0; i < count; i++) {
+      words[i] = foldWords(slots.getLong(i * width + Long.BYTES), slots.getLong(i * width));
+    }
+  }
+
+  private static long getDecimalSeed(int scale) {
+    return mixBits(OTHER_SEED + scale);
+  }
+
   private void foldTimestamps(long nanosPerUnit, int count) {
     for (int i = 0; i < count; i++) {
-      words[i] = foldNanos(Math.multiplyHigh(words[i], nanosPerUnit), words[i] * nanosPerUnit);
+      words[i] = foldWords(Math.multiplyHigh(words[i], nanosPerUnit), words[i] * nanosPerUnit);
     }
   }
 
@@ -147,11 +167,11 @@ final class ColumnFingerprint {
     long high = Math.multiplyHigh(instant.getEpochSecond(), NANOS_PER_SECOND);
     long low = instant.getEpochSecond() * NANOS_PER_SECOND;
     long sum = low + instant.getNano();
-    return foldNanos(Long.compareUnsigned(sum, low) < 0 ? high + 1 : high, sum);
+    return foldWords(Long.compareUnsigned(sum, low) < 0 ? high + 1 : high, sum);
   }
 
-  /** Folds the 128 bits of a count of nanoseconds. */
-  private static long foldNanos(long high, long low) {
+  /** Folds an integer of 128 bits. */
+  private static long foldWords(long high, long low) {
     return low + high * OTHER_SEED;
   }
 
@@ -177,6 +197,11 @@ final class ColumnFingerprint {
       case LocalDate date -> date.toEpochDay() + DATE_SEED;
       case LocalDateTime time -> foldNanos(time.toInstant(ZoneOffset.UTC)) + TIMESTAMP_SEED;
       case Instant instant -> foldNanos(instant) + INSTANT_SEED;
+      case BigDecimal number when number.unscaledValue().bitLength() < 2 * Long.SIZE ->
+          foldWords(
+                  number.unscaledValue().shiftRight(Long.SIZE).longValue(),
+                  number.unscaledValue().longValue())
+              + getDecimalSeed(number.scale());
       case String text -> hashBytes(text.getBytes(UTF_8)) + TEXT_SEED;
       case byte[] bytes -> hashBytes(bytes) + BYTES_SEED;
       case ArrowUuid uuid -> toWord(uuid.bytes().toByteArray());
