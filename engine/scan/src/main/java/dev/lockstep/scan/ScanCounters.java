@@ -29,6 +29,8 @@ public final class ScanCounters {
     COLD_SCANS,
     /** Those of the {@link #SCANS} that read resident rows instead of files. */
     RESIDENT_SCANS,
+    /** Files beside a materialized view whose rows were read from a resident table instead. */
+    REPLACED_FILES,
     /** How often the resident rows of a table were loaded from its files. */
     RESIDENT_LOADS
   }

@@ -10,16 +10,25 @@ import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.resident.ResidentLimits;
+import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.scan.vector.Batch;
+import dev.lockstep.scan.vector.CanonicalValues;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,7 +58,9 @@ class RandomResidentTest extends ResidentTestBase {
     "6, KEYED_WITHOUT_TENANT, false, 100000000",
     "7, KEYED_WITHOUT_TENANT, true, 250000",
     "8, LATEST_BY, false, 100000000",
-    "9, LATEST_BY, true, 10000000"
+    "9, LATEST_BY, true, 10000000",
+    "10, WITH_VIEW, false, 1000000",
+    "11, WITH_VIEW, true, 200000"
   })
   void matchesFiles(long seed, Shape tableShape, boolean usesTextKeys, long capacityBytes) {
     random = new Random(seed + Long.getLong("lockstep.scan.seed", 0));
@@ -65,6 +76,10 @@ class RandomResidentTest extends ResidentTestBase {
       checkScan(createRandomRequest(versions.getLast()));
       checkScan(
           createRandomRequest(versions.get(Math.max(0, versions.size() - random.nextInt(1, 20)))));
+      if (shape == Shape.WITH_VIEW) {
+        checkViewScan(versions.getLast());
+        checkViewScan(versions.get(Math.max(0, versions.size() - random.nextInt(1, 8))));
+      }
       if (random.nextInt(5) == 0) {
         pauseScan(createRandomRequest(versions.getLast()));
       }
@@ -81,9 +96,67 @@ class RandomResidentTest extends ResidentTestBase {
     pausedScans.forEach(this::finishScan);
 
     assertThat(getTotal(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 2);
+    assertThat(getTotal(Counter.REPLACED_FILES) > STEP_COUNT).isEqualTo(shape == Shape.WITH_VIEW);
     awaitBackgroundWork(resident);
     resident.clearCaches();
     assertThat(resident.getResidentBytes()).isZero();
+  }
+
+  /** Compares the rows that are read beside the partial aggregates. */
+  private void checkViewScan(Table table) {
+    Filter times = random.nextBoolean() ? Filter.all() : selectTimesFrom(now - 500 * MINUTE);
+    Filter filter = Filter.and(List.of(selectRandomTenant(), times));
+    TableSchema schema = table.getSchema();
+    ScanRequest request = ScanRequest.of(table, schema.columns().subList(0, PRICE), filter);
+    RollupRequest rollup =
+        new RollupRequest(
+            ROLLUP.id(),
+            schema,
+            Set.of(TENANT),
+            List.of(),
+            filter,
+            (_, _, _) -> Optional.empty(),
+            false);
+    Function<ScanService, Optional<Multiset<List<Object>>>> reader =
+        service ->
+            service
+                .openScan(this, request)
+                .splitByRollup(rollup)
+                .map(split -> HashMultiset.create(readRows(split.rows())));
+    assertThat(reader.apply(resident)).isEqualTo(reader.apply(scanner));
+  }
+
+  /** Rewrites some files, and so often only a part of a commit. The output has a partial. */
+  private void compactFiles() {
+    Table table = history.getTable();
+    List<FileEntry> inputs =
+        table.listEntries(Filter.all()).stream()
+            .filter(entry -> !entry.isDelete() && !entry.isCompacted() && random.nextInt(3) == 0)
+            .toList();
+    List<Column> columns = table.getSchema().columns().subList(0, PRICE);
+    List<Object[]> rows = new ArrayList<>();
+    try (Scan scan =
+        scanner.openScan(this, ScanRequest.of(table, columns, Filter.all()).withEntries(inputs))) {
+      for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+        for (int index = 0; index < batch.rowCount(); index++) {
+          Object[] row = new Object[PRICE];
+          for (int column = 0; column < PRICE; column++) {
+            row[column] =
+                CanonicalValues.readValue(
+                    batch.getVector(column), index, columns.get(column).type());
+          }
+          rows.add(row);
+        }
+      }
+    }
+    if (!rows.isEmpty()) {
+      DataFile groups = history.stageFile(columns, rows.subList(0, 1), 1);
+      DataFile output =
+          history
+              .stageFile(columns, rows, 1_000)
+              .withPartials(List.of(new PartialAggregate(ROLLUP.id(), groups, 0, 0)));
+      history.commit(history.createCompaction(inputs, List.of(new EntryContent.Rows(output))));
+    }
   }
 
   private void pauseScan(ScanRequest request) {
@@ -143,6 +216,8 @@ class RandomResidentTest extends ResidentTestBase {
     now += MINUTE / 2;
     if (random.nextInt(100) == 0) {
       addColumn();
+    } else if (shape == Shape.WITH_VIEW && random.nextInt(8) == 0) {
+      compactFiles();
     } else {
       history.commit(
           history.createWrite(
@@ -162,7 +237,9 @@ class RandomResidentTest extends ResidentTestBase {
 
   private EntryContent createEntry() {
     List<Column> columns = history.getColumns().subList(0, PRICE);
-    return switch (random.nextInt(16)) {
+    // An equality delete keeps the files that it overlaps from using their partials.
+    int kind = random.nextInt(16);
+    return switch (kind == 2 && shape == Shape.WITH_VIEW ? 3 : kind) {
       case 0 ->
           history.createDelete(Filter.and(List.of(selectRandomTenant(), createRandomCondition())));
       case 1 ->

@@ -6,10 +6,12 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableProperties;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.Timestamps;
@@ -33,10 +35,12 @@ abstract class ResidentTestBase extends ScanTestBase {
   static final int PRICE = 6;
   static final long MINUTE = Duration.ofMinutes(1).toNanos() / 1_000;
   static final long START_TIME = 30_000_000 * MINUTE;
+  static final Rollup ROLLUP = Rollup.of("totals", ByteString.copyFromUtf8("by tenant"));
 
   /** How the table identifies its rows. */
   enum Shape {
     UNKEYED(List.of()),
+    WITH_VIEW(List.of()),
     KEYED(List.of(TENANT, ID)),
     /** An upsert can move a row to another tenant. */
     KEYED_WITHOUT_TENANT(List.of(ID)),
@@ -69,6 +73,9 @@ abstract class ResidentTestBase extends ScanTestBase {
                 new Column(PRICE, "price", ColumnType.ofDecimal(38, 2), true)),
             shape.key,
             List.of());
+    if (shape == Shape.WITH_VIEW) {
+      schema = schema.replaceRollups(List.of(ROLLUP));
+    }
     history.createTable(
         shape == Shape.LATEST_BY
             ? schema.replaceProperties(new TableProperties(TIME, null, null))

@@ -31,6 +31,7 @@ final class ChangeApplier {
   private final ResidentRows rows;
   private final RowLayout layout;
   private final RecentTime recentTime;
+  private boolean hasOmittedRows;
 
   ChangeApplier(FileStore store, ResidentRows rows, RecentTime recentTime) {
     this.store = store;
@@ -53,8 +54,17 @@ final class ChangeApplier {
         || entry.content().mayMatch(layout.selectTimesFrom(rows.getFloor()));
   }
 
-  /** After a failure, the rows are valid only for earlier versions. */
-  void applyEntry(ScanContext context, FileEntry entry, int version) {
+  /**
+   * Returns whether all rows that the commit adds are stored. After a failure, the rows are valid
+   * only for earlier versions.
+   */
+  boolean applyEntries(ScanContext context, List<FileEntry> entries, int version) {
+    hasOmittedRows = false;
+    entries.forEach(entry -> applyEntry(context, entry, version));
+    return !hasOmittedRows;
+  }
+
+  private void applyEntry(ScanContext context, FileEntry entry, int version) {
     switch (entry.content()) {
       case EntryContent.Rows _ -> {
         if (readsFile(entry)) {
@@ -65,20 +75,32 @@ final class ChangeApplier {
               layout.getColumns(),
               version,
               workspace -> appendRows(workspace, version, isConditional));
+        } else {
+          hasOmittedRows = true;
         }
       }
       case EntryContent.EqualityDelete(DataFile file) -> {
         if (readsFile(entry)) {
           deleteEqualRows(context, entry, file, version);
+        } else {
+          skipDelete(version);
         }
       }
       case EntryContent.PredicateDelete(RowPredicate predicate) -> {
-        if (mayReachFloor(entry)) {
+        boolean canApply = predicate.hasExactFilter() && layout.containsColumns(predicate.filter());
+        if (mayReachFloor(entry) || (canApply && version >= rows.getFirstWholeVersion())) {
           checkState(predicate.hasExactFilter(), "a delete needs SQL: entryId=%s", entry.id());
           deleteMatches(predicate.filter(), version);
+        } else {
+          skipDelete(version);
         }
       }
     }
+  }
+
+  /** A delete below the floor may concern the late rows of any commit so far. */
+  private void skipDelete(int version) {
+    rows.raiseFirstWholeVersion(version + 1);
   }
 
   private void appendRows(Workspace workspace, int version, boolean isConditional) {
@@ -91,7 +113,8 @@ final class ChangeApplier {
           input.getRowCount(),
           TIME_SAMPLES_PER_BUFFER);
     }
-    rows.appendRows(workspace, version, isConditional, recentTime.getUsualTimes());
+    hasOmittedRows |=
+        !rows.appendRows(workspace, version, isConditional, recentTime.getUsualTimes());
   }
 
   private void readFile(

@@ -17,6 +17,7 @@ import dev.lockstep.scan.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,32 +27,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeferredScan implements Scan {
   private final Supplier<Scan> rowScanner;
-  private final Supplier<Scan> fileScanner;
+  private final Function<RollupRequest, Optional<RollupSplit>> splitter;
   private @Nullable Scan rows;
   private boolean keepsStoredOrder;
 
-  DeferredScan(Supplier<Scan> rowScanner, Supplier<Scan> fileScanner) {
+  DeferredScan(Supplier<Scan> rowScanner, Function<RollupRequest, Optional<RollupSplit>> splitter) {
     this.rowScanner = rowScanner;
-    this.fileScanner = fileScanner;
+    this.splitter = splitter;
   }
 
   private Scan getRows() {
     if (rows == null) {
-      rows = applyOrder(rowScanner.get());
+      rows = rowScanner.get();
+      if (keepsStoredOrder) {
+        rows.keepStoredOrder();
+      }
     }
     return rows;
   }
 
-  private Scan applyOrder(Scan scan) {
-    if (keepsStoredOrder) {
-      scan.keepStoredOrder();
-    }
-    return scan;
-  }
-
   @Override
   public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
-    return applyOrder(fileScanner.get()).splitByRollup(rollup);
+    return splitter.apply(rollup);
   }
 
   @Override

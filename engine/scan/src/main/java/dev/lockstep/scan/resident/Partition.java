@@ -133,17 +133,33 @@ final class Partition {
   }
 
   /**
-   * Passes each run that may have a row in {@code times} at {@code version} to {@code visitor},
-   * which must retain it to use it later. Any thread may call it.
+   * Passes each run that may have a row of {@code range} to {@code visitor}, which must retain it
+   * to use it later. Any thread may call it.
    */
-  synchronized void visitRuns(int version, TimeRange times, int timeColumn, LongConsumer visitor) {
-    for (int index = 0; index < runCount; index++) {
+  synchronized void visitRuns(RowLayout layout, RunRange range, LongConsumer visitor) {
+    TimeRange times = range.times();
+    int beginColumn = layout.getBeginVersionColumn();
+    for (int index = findFirstRun(range.commits(), beginColumn); index < runCount; index++) {
+      long run = getRun(index);
       if (getMaxTime(index) >= times.min()
-          && getEndVersion(index) > version
+          && getEndVersion(index) > range.version()
+          && Runs.getEndVersion(run) > range.version()
+          && Runs.getMinCode(run, beginColumn) <= range.version()
           && (times.max() == Long.MAX_VALUE
-              || Runs.getMinCode(getRun(index), timeColumn) <= times.max())) {
-        visitor.accept(getRun(index));
+              || Runs.getMinCode(run, layout.getTimeColumn()) <= times.max())) {
+        visitor.accept(run);
       }
     }
+  }
+
+  private int findFirstRun(@Nullable CommitSet commits, int beginColumn) {
+    if (commits == null) {
+      return 0;
+    }
+    int index = runCount;
+    while (index > 0 && Runs.getMaxCode(getRun(index - 1), beginColumn) >= commits.firstVersion()) {
+      index--;
+    }
+    return index;
   }
 }

@@ -84,10 +84,10 @@ final class ResidencyPlanner {
    * Returns empty if no part of the table is worth its memory.
    *
    * @param current what is resident now, and stays in case of doubt
-   * @param deleteColumnIds the columns that its deletes have compared
+   * @param addedColumnIds columns that it needs whatever the samples read
    */
   Optional<Plan> createPlan(
-      @Nullable ResidentTable current, Set<Integer> deleteColumnIds, Set<Integer> wideColumnIds) {
+      @Nullable ResidentTable current, Set<Integer> addedColumnIds, Set<Integer> wideColumnIds) {
     RowLayout old = current == null ? null : current.getLayout();
     int oldTimeId = old == null ? 0 : old.getColumnId(old.getTimeColumn());
     int timeId = chooseColumn(ScanSample::timeColumnId, oldTimeId);
@@ -110,7 +110,7 @@ final class ResidencyPlanner {
       return Optional.empty();
     }
     Set<Integer> columnIds = chooseColumns(timeId, floor.orElseThrow());
-    columnIds.addAll(deleteColumnIds);
+    columnIds.addAll(addedColumnIds);
     RowLayout layout =
         new RowLayout(
             schema, columnIds, wideColumnIds, lookupId, timeId, chooseBits(lookupId, rowCount));

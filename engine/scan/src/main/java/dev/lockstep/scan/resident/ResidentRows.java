@@ -2,6 +2,7 @@ package dev.lockstep.scan.resident;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class ResidentRows {
   /** The floor of a table that has all rows, those without a time included. */
   static final long NO_FLOOR = Long.MIN_VALUE;
 
-  private static final int PAGE_BITS = 9;
+  private static final int PAGE_BITS = 7;
 
   /**
    * Rows with unusual times have partitions of their own. A late row would make scans filter each
@@ -40,16 +41,22 @@ final class ResidentRows {
   /** A multiple of a partition's heap, so that the native budget bounds the heap too. */
   private static final int CHARGED_BYTES_PER_PARTITION = 512;
 
+  private static final int CHARGED_BYTES_PER_PAGE = 16 << PAGE_BITS;
+
   private final RowLayout layout;
   private final NativeMemory memory;
   private final @Nullable PrimaryKeyIndex sharedKeyIndex;
 
-  /** {@link #LANE_COUNT} partitions for each of the layout's. A page is allocated on first use. */
+  /**
+   * {@link #LANE_COUNT} partitions for each of the layout's. A page is allocated on first use. The
+   * last has one partition with all rows of {@link WholeCommits} that arrived below the floor.
+   */
   private final @Nullable Partition[] @Nullable [] pages;
 
-  private long partitionCount;
+  private long chargedBytes;
   private volatile long floor;
   private volatile int oldestVersion;
+  private volatile int firstWholeVersion;
 
   ResidentRows(RowLayout layout, NativeMemory memory, long floor) {
     this.layout = layout;
@@ -58,7 +65,9 @@ final class ResidentRows {
     this.sharedKeyIndex =
         layout.hasPrimaryKey() && !layout.hasLocalKeys() ? new PrimaryKeyIndex(memory) : null;
     this.pages =
-        new Partition[Math.ceilDiv(LANE_COUNT * layout.getPartitionCount(), 1 << PAGE_BITS)][];
+        new Partition[Math.ceilDiv(LANE_COUNT * layout.getPartitionCount(), 1 << PAGE_BITS) + 1][];
+    boolean hasViews = !layout.getSchema().rollups().isEmpty();
+    this.firstWholeVersion = hasViews && !layout.hasPrimaryKey() ? 1 : Runs.LIVE;
   }
 
   RowLayout getLayout() {
@@ -81,21 +90,43 @@ final class ResidentRows {
     oldestVersion = Math.max(oldestVersion, version);
   }
 
-  /** Returns whether no row has been dropped that is visible at an applied {@code version}. */
-  boolean canRead(int version, TimeRange times) {
-    return retainsVersion(version) && times.min() >= floor;
+  /** Returns the first version whose rows keep their exact version, and ignore the floor. */
+  int getFirstWholeVersion() {
+    return firstWholeVersion;
+  }
+
+  synchronized void raiseFirstWholeVersion(int version) {
+    firstWholeVersion = Math.max(firstWholeVersion, version);
+  }
+
+  /** Returns whether no row of {@code range}, whose version is applied, has been dropped. */
+  boolean canRead(RunRange range) {
+    CommitSet commits = range.commits();
+    return retainsVersion(range.version())
+        && (commits == null
+            ? range.times().min() >= floor
+            : commits.firstVersion() >= firstWholeVersion);
   }
 
   boolean retainsVersion(int version) {
     return version >= oldestVersion;
   }
 
-  /** Visits the runs that may have rows in {@code times}, of all partitions if those are null. */
-  void visitRuns(
-      int version, int @Nullable [] partitionNumbers, TimeRange times, LongConsumer visitor) {
-    visitPartitions(
-        partitionNumbers,
-        partition -> partition.visitRuns(version, times, layout.getTimeColumn(), visitor));
+  /** {@code visitor} must retain a run to use it later. */
+  void visitRuns(RunRange range, LongConsumer visitor) {
+    Consumer<Partition> runVisitor = partition -> partition.visitRuns(layout, range, visitor);
+    if (range.commits() == null) {
+      visitPartitions(range.partitions(), runVisitor);
+    } else {
+      visitWithPastRows(range.partitions(), runVisitor);
+    }
+  }
+
+  private void visitWithPastRows(int @Nullable [] numbers, Consumer<Partition> visitor) {
+    visitPartitions(numbers, visitor);
+    if (numbers != null) {
+      visitPage(pages.length - 1, visitor);
+    }
   }
 
   private void visitPartitions(int @Nullable [] numbers, Consumer<Partition> visitor) {
@@ -128,19 +159,24 @@ final class ResidentRows {
     }
   }
 
+  private void chargeHeap(long byteCount) {
+    chargedBytes += byteCount;
+    memory.addUsedBytes(byteCount);
+  }
+
   private Partition getOrCreatePartition(int index) {
     @Nullable Partition[] page = pages[index >>> PAGE_BITS];
     if (page == null) {
       page = new Partition[Math.min(1 << PAGE_BITS, LANE_COUNT * layout.getPartitionCount())];
       pages[index >>> PAGE_BITS] = page;
+      chargeHeap(CHARGED_BYTES_PER_PAGE);
     }
     Partition partition = page[index & (page.length - 1)];
     if (partition == null) {
       boolean needsIndex = layout.hasPrimaryKey() && sharedKeyIndex == null;
       partition = new Partition(needsIndex ? new PrimaryKeyIndex(memory) : sharedKeyIndex);
       page[index & (page.length - 1)] = partition;
-      partitionCount++;
-      memory.addUsedBytes(CHARGED_BYTES_PER_PARTITION);
+      chargeHeap(CHARGED_BYTES_PER_PARTITION);
     }
     return partition;
   }
@@ -150,14 +186,18 @@ final class ResidentRows {
    *
    * @param isConditional whether a row is skipped if its key has a greater {@code LATEST BY} value
    * @param usualTimes the times of nearly all rows that are neither late nor in the future
+   * @return true only if it has stored every row
    */
-  void appendRows(Workspace workspace, int version, boolean isConditional, TimeRange usualTimes) {
+  @CanIgnoreReturnValue
+  boolean appendRows(
+      Workspace workspace, int version, boolean isConditional, TimeRange usualTimes) {
     RowBuffer buffer = workspace.input;
     RowGrouper grouper = workspace.grouper;
     int[] numbers = numberPartitions(workspace);
-    if (!layout.hasPrimaryKey() && layout.getTimeColumn() != RowLayout.NONE) {
-      separateByTime(buffer, numbers, usualTimes);
-    }
+    boolean keepsAllRows =
+        !layout.hasPrimaryKey()
+            && (layout.getTimeColumn() == RowLayout.NONE
+                || separateByTime(buffer, numbers, version, usualTimes));
     grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
     RunCompactor compactor = createCompactor(workspace);
     for (int group = 0; group < grouper.getPartitions().size(); group++) {
@@ -173,6 +213,7 @@ final class ResidentRows {
         compactor.sweepPartition(partition);
       }
     }
+    return keepsAllRows;
   }
 
   private int[] numberPartitions(Workspace workspace) {
@@ -195,24 +236,34 @@ final class ResidentRows {
     return numbers;
   }
 
-  private void separateByTime(RowBuffer buffer, int[] numbers, TimeRange usualTimes) {
+  /** Moves rows to their lanes, and returns whether it omits none. */
+  private boolean separateByTime(
+      RowBuffer buffer, int[] numbers, int version, TimeRange usualTimes) {
     long[] times = buffer.getCodes(layout.getTimeColumn());
     boolean[] nulls = buffer.findNulls(layout.getTimeColumn());
     int rowCount = buffer.getRowCount();
+    long minTime = floor;
     int lateCount = 0;
+    int pastCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      lateCount += times[row] < usualTimes.min() ? 1 : 0;
+      long time = nulls != null && nulls[row] ? NO_FLOOR : times[row];
+      lateCount += time < usualTimes.min() ? 1 : 0;
+      pastCount += time < minTime ? 1 : 0;
     }
     int lateLane =
         rowCount >= Math.max(MIN_SEPARATED_ROW_COUNT, MIN_ROWS_PER_LATE_ROW * lateCount)
             ? LATE_LANE
             : 0;
-    long minTime = floor;
+    boolean keepsPastRows =
+        version >= firstWholeVersion
+            && pastCount <= Math.max(MIN_SEPARATED_ROW_COUNT, rowCount / MIN_ROWS_PER_LATE_ROW);
+    int pastNumber = keepsPastRows ? (pages.length - 1) << PAGE_BITS : RowGrouper.OMITTED;
     for (int row = 0; row < rowCount; row++) {
       long time = nulls != null && nulls[row] ? NO_FLOOR : times[row];
       int lane = time < usualTimes.min() ? lateLane : time > usualTimes.max() ? FUTURE_LANE : 0;
-      numbers[row] = time < minTime ? RowGrouper.OMITTED : numbers[row] + lane;
+      numbers[row] = time < minTime ? pastNumber : numbers[row] + lane;
     }
+    return keepsPastRows || pastCount == 0;
   }
 
   private boolean isBelowFloor(RowBuffer buffer, int row) {
@@ -294,7 +345,7 @@ final class ResidentRows {
     CompiledFilter compiled = layout.compileFilter(filter);
     TimeRange times = TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn()));
     RunSelector selector = new RunSelector(layout);
-    visitPartitions(
+    visitWithPastRows(
         layout.findPartitions(filter),
         partition -> {
           // The partition's lock is not held, so that a long delete delays no scan.
@@ -303,7 +354,11 @@ final class ResidentRows {
                 && partition.getEndVersion(index) == Runs.LIVE) {
               long run = partition.getRun(index);
               endRows(
-                  partition, run, selector, selector.selectRows(run, version, compiled), version);
+                  partition,
+                  run,
+                  selector,
+                  selector.selectRows(run, version, null, compiled),
+                  version);
               if (Runs.getLiveCount(run) == 0) {
                 partition.recordEnd(index);
               }
@@ -332,7 +387,7 @@ final class ResidentRows {
   }
 
   private RunCompactor createCompactor(Workspace workspace) {
-    return new RunCompactor(layout, memory, workspace, oldestVersion, floor);
+    return new RunCompactor(layout, memory, workspace, oldestVersion, floor, firstWholeVersion);
   }
 
   int getPageCount() {
@@ -360,7 +415,7 @@ final class ResidentRows {
             maxTimes.add(partition.getMaxTime(index));
           }
         });
-    long[] sorted = maxTimes.build().sorted().toArray();
+    long[] sorted = maxTimes.build().filter(time -> time >= floor).sorted().toArray();
     return sorted.length == 0 ? floor : sorted[(int) (fraction * sorted.length)];
   }
 
@@ -377,7 +432,6 @@ final class ResidentRows {
             partition.keyIndex.freeSlots();
           }
         });
-    memory.addUsedBytes(-partitionCount * CHARGED_BYTES_PER_PARTITION);
-    partitionCount = 0;
+    chargeHeap(-chargedBytes);
   }
 }

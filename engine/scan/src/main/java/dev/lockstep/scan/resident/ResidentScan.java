@@ -95,7 +95,12 @@ final class ResidentScan implements Scan {
   private Scan openFiles() {
     Scan scan =
         fileScanner.apply(
-            new ScanRequest(request.table(), request.columns(), filter, request.orderHint(), null));
+            new ScanRequest(
+                request.table(),
+                request.columns(),
+                filter,
+                request.orderHint(),
+                request.entries()));
     if (keepsStoredOrder) {
       scan.keepStoredOrder();
     }
@@ -158,7 +163,7 @@ final class ResidentScan implements Scan {
   }
 
   private RunReader createReader(RunQueue source, List<Column> columns) {
-    return new RunReader(context, rows, source, range.version(), columns);
+    return new RunReader(context, rows, source, range, columns);
   }
 
   private ScanReader startReader() {
@@ -214,8 +219,8 @@ final class ResidentScan implements Scan {
     }
     if (files == null && estimatedRowCount < 0) {
       long[] rowCount = {0};
-      range.visitRuns(rows, run -> rowCount[0] += Runs.getRowCount(run));
-      if (rows.canRead(range.version(), range.times())) {
+      rows.visitRuns(range, run -> rowCount[0] += Runs.getRowCount(run));
+      if (rows.canRead(range)) {
         estimatedRowCount = rowCount[0];
       }
     }
@@ -248,11 +253,11 @@ final class ResidentScan implements Scan {
             if (visitedCount > nextSampledRow) {
               nextSampledRow = visitedCount + rowCount / SAMPLED_RUN_COUNT;
               testedCount += Runs.getRowCount(run);
-              matchCount += selector.selectRows(run, range.version(), compiled);
+              matchCount += selector.selectRows(run, range.version(), range.commits(), compiled);
             }
           }
         };
-    range.visitRuns(rows, sample);
+    rows.visitRuns(range, sample);
     return (long) Math.ceil(rowCount * (sample.matchCount + 0.5) / (sample.testedCount + 0.5));
   }
 
@@ -313,7 +318,7 @@ final class ResidentScan implements Scan {
       switchToFiles().narrow(added);
     } else {
       filter = Filter.and(List.of(filter, added));
-      range = RunRange.of(layout, range.version(), filter);
+      range = range.withFilter(layout, filter);
       compiledFilter =
           compiledFilter == null ? null : compiledFilter.intersect(layout.compileFilter(added));
       estimatedRowCount = -1;

@@ -50,6 +50,7 @@ final class ResidentTable {
   private final ResidentRows rows;
   private final RecentTime recentTime;
   private final ChangeApplier applier;
+  private final WholeCommits wholeCommits;
   private final long baseVersion;
   private final ReentrantLock writerLock = new ReentrantLock();
   private final Deque<Integer> tickVersions = new ArrayDeque<>();
@@ -62,6 +63,7 @@ final class ResidentTable {
     this.rows = rows;
     this.recentTime = recentTime;
     this.applier = new ChangeApplier(store, rows, recentTime);
+    this.wholeCommits = new WholeCommits(rows);
     this.baseVersion = baseVersion;
     this.appliedVersion = baseVersion;
   }
@@ -90,6 +92,12 @@ final class ResidentTable {
   /** Returns the number of a content version in the rows, which is negative if it is too old. */
   int getRowVersion(long contentVersion) {
     return Ints.saturatedCast(contentVersion - baseVersion);
+  }
+
+  /** See {@link WholeCommits#findReplacement}. */
+  Optional<WholeCommits.Replacement> findReplacement(
+      List<FileEntry> files, Filter filter, int readVersion) {
+    return wholeCommits.findReplacement(files, filter, baseVersion, readVersion);
   }
 
   long getAppliedVersion() {
@@ -244,8 +252,8 @@ final class ResidentTable {
     checkState(!change.schemaChanged(), "version=%s changed the schema", change.version());
     int version = getRowVersion(change.version());
     checkState(version < Runs.LIVE, "version=%s is too far from the load", change.version());
-    for (FileEntry entry : change.entries()) {
-      applier.applyEntry(context, entry, version);
+    if (applier.applyEntries(context, change.entries(), version)) {
+      wholeCommits.addCommit(version, change.entries());
     }
     appliedVersion = change.version();
   }
@@ -275,7 +283,8 @@ final class ResidentTable {
 
   /** Gives up the versions that were superseded {@link #RETAINED_TICK_COUNT} calls ago. */
   synchronized void expireVersions() {
-    tickVersions.add((int) (appliedVersion - baseVersion));
+    wholeCommits.runTick(getRowVersion(appliedVersion));
+    tickVersions.add(getRowVersion(appliedVersion));
     if (tickVersions.size() > RETAINED_TICK_COUNT) {
       rows.raiseOldestVersion(tickVersions.remove());
     }
@@ -303,6 +312,7 @@ final class ResidentTable {
     long oldFloor = rows.getFloor();
     runLockedWriter(
         () -> {
+          rows.raiseFirstWholeVersion(getRowVersion(appliedVersion) + 1);
           long maxDroppedTime = rows.findTimeQuantile(fraction);
           if (maxDroppedTime < recentTime.getTime()) {
             rows.raiseFloor(maxDroppedTime + 1);

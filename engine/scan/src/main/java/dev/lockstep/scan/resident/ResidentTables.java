@@ -5,17 +5,23 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.RollupRequest;
+import dev.lockstep.scan.RollupSplit;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.service.LookupColumns;
+import dev.lockstep.scan.table.LiveRowScan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -23,6 +29,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -44,7 +52,7 @@ public final class ResidentTables {
   private static final long MAX_SORTED_BYTES = 4 << 20;
 
   private final ResidentEnvironment environment;
-  private final BiFunction<ScanContext, ScanRequest, Scan> fileScanner;
+  private final BiFunction<ScanContext, ScanRequest, LiveRowScan> fileScanner;
   private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
   private final Map<Long, TableResidency> tablesById = new ConcurrentHashMap<>();
   private final Map<TableName, TableResidency> tablesByName = new ConcurrentHashMap<>();
@@ -65,7 +73,7 @@ public final class ResidentTables {
       MonotonicClock clock,
       Supplier<ScanContext> contexts,
       Executor executor,
-      BiFunction<ScanContext, ScanRequest, Scan> fileScanner,
+      BiFunction<ScanContext, ScanRequest, LiveRowScan> fileScanner,
       BiFunction<ScanContext, ScanRequest, Scan> internalScanner) {
     this.environment =
         new ResidentEnvironment(
@@ -84,7 +92,68 @@ public final class ResidentTables {
     return schema.rollups().isEmpty()
         ? openRows(context, request, schema)
         : new DeferredScan(
-            () -> openRows(context, request, schema), () -> fileScanner.apply(context, request));
+            () -> openRows(context, request, schema),
+            rollup -> splitByRollup(context, request, rollup));
+  }
+
+  /** Reads the rows of uncompacted commits from the resident table, if it has them. */
+  private Optional<RollupSplit> splitByRollup(
+      ScanContext context, ScanRequest request, RollupRequest rollup) {
+    LiveRowScan files = fileScanner.apply(context, request);
+    TableResidency residency = tablesById.get(request.table().getId());
+    if (residency == null || LookupColumns.findLookup(request.filter()).isEmpty()) {
+      return files.splitByRollup(rollup);
+    }
+    residency.getDemand().recordViewScan(ScanSample.of(request, request.table().getSchema()));
+    List<Scan> replacements = new ArrayList<>(1);
+    return files
+        .splitByRollup(
+            rollup,
+            rawFiles -> replaceFiles(context, request, residency, rawFiles, replacements::add))
+        .map(
+            split ->
+                replacements.isEmpty()
+                    ? split
+                    : new RollupSplit(
+                        split.groups(),
+                        new UnionScan(replacements.getFirst(), split.rows()),
+                        split.aggregatedFileCount(),
+                        split.rawFileCount()));
+  }
+
+  /** Returns some of {@code files}, and passes a scan of their rows to {@code consumer}. */
+  private List<FileEntry> replaceFiles(
+      ScanContext context,
+      ScanRequest request,
+      TableResidency residency,
+      List<FileEntry> files,
+      Consumer<Scan> consumer) {
+    ResidentTable resident = findTableWithColumns(residency, request);
+    if (resident == null
+        || files.isEmpty()
+        || resident.getRows().getFirstWholeVersion() == Runs.LIVE) {
+      return List.of();
+    }
+    RunRange range =
+        openRange(
+            context, request, residency, resident, requested -> requested.partitions() != null);
+    WholeCommits.Replacement replacement =
+        range == null
+            ? null
+            : resident.findReplacement(files, request.filter(), range.version()).orElse(null);
+    if (range == null || replacement == null) {
+      return List.of();
+    }
+    environment
+        .store()
+        .addCount(context, ScanCounters.Counter.REPLACED_FILES, replacement.entries().size());
+    consumer.accept(
+        createScan(
+            context,
+            resident.getRows(),
+            request.withEntries(replacement.entries()),
+            range.withCommits(replacement.commits())));
+    return replacement.entries();
   }
 
   private Scan openRows(ScanContext context, ScanRequest request, TableSchema schema) {
@@ -121,44 +190,65 @@ public final class ResidentTables {
     return residency;
   }
 
+  private static @Nullable ResidentTable findTableWithColumns(
+      TableResidency residency, ScanRequest request) {
+    ResidentTable resident = residency.findResident();
+    return resident != null
+            && resident.getLayout().containsColumns(request.columns())
+            && resident.getLayout().containsColumns(request.filter())
+        ? resident
+        : null;
+  }
+
+  /** Returns the range of {@code request} at an applied version, or null. It may block. */
+  private @Nullable RunRange openRange(
+      ScanContext context,
+      ScanRequest request,
+      TableResidency residency,
+      ResidentTable resident,
+      Predicate<RunRange> isSuitable) {
+    int requestedVersion = resident.getRowVersion(request.table().getContentVersion());
+    RunRange range = RunRange.of(resident.getLayout(), requestedVersion, request.filter());
+    if (!isSuitable.test(range) || !resident.getRows().retainsVersion(requestedVersion)) {
+      return null;
+    }
+    OptionalLong version = residency.findReadVersion(context, resident, request);
+    requestEviction();
+    return version.isEmpty()
+        ? null
+        : range.withVersion(resident.getRowVersion(version.orElseThrow()));
+  }
+
   private @Nullable Scan tryOpenResidentRows(
       ScanContext context, ScanRequest request, TableResidency residency) {
-    ResidentTable resident = residency.findResident();
-    if (resident == null
-        || !resident.getLayout().containsColumns(request.columns())
-        || !resident.getLayout().containsColumns(request.filter())) {
+    ResidentTable resident = findTableWithColumns(residency, request);
+    if (resident == null) {
       return null;
     }
     RowLayout layout = resident.getLayout();
     ResidentRows rows = resident.getRows();
-    int requestedVersion = resident.getRowVersion(request.table().getContentVersion());
-    RunRange requested = RunRange.of(layout, requestedVersion, request.filter());
     long floor = rows.getFloor();
-    boolean crossesFloor = requested.times().min() < floor;
-    boolean isSuitable =
-        requested.partitions() == null
-            ? !crossesFloor
-                && (request.orderHint() == null || resident.getUsedBytes() <= MAX_SORTED_BYTES)
-            : !crossesFloor || requested.times().max() > floor;
-    OptionalLong version =
-        isSuitable && rows.retainsVersion(requestedVersion)
-            ? residency.findReadVersion(context, resident, request)
-            : OptionalLong.empty();
-    if (version.isEmpty()) {
+    boolean sortsManyRuns =
+        request.orderHint() != null && resident.getUsedBytes() > MAX_SORTED_BYTES;
+    RunRange range =
+        openRange(
+            context,
+            request,
+            residency,
+            resident,
+            requested ->
+                requested.partitions() == null
+                    ? requested.times().min() >= floor && !sortsManyRuns
+                    : requested.times().min() >= floor || requested.times().max() > floor);
+    if (range == null) {
       return null;
     }
-    RunRange range =
-        new RunRange(
-            resident.getRowVersion(version.orElseThrow()),
-            requested.partitions(),
-            requested.times());
-    requestEviction();
-    if (!crossesFloor) {
+    if (range.times().min() >= floor) {
       return createScan(context, rows, request, range);
     }
     ScanRequest recent = request.withAddedFilter(layout.selectTimesFrom(floor));
     return new UnionScan(
-        createScan(context, rows, recent, RunRange.of(layout, range.version(), recent.filter())),
+        createScan(context, rows, recent, range.withFilter(layout, recent.filter())),
         fileScanner.apply(context, request.withAddedFilter(layout.selectTimesBelow(floor))));
   }
 
@@ -169,7 +259,9 @@ public final class ResidentTables {
         rows,
         request,
         range,
-        fileRequest -> fileScanner.apply(context, fileRequest),
+        fileRequest ->
+            (fileRequest.entries() == null ? fileScanner : environment.internalScanner())
+                .apply(context, fileRequest),
         () -> {
           environment.store().addCount(context, ScanCounters.Counter.SCANS, 1);
           environment.store().addCount(context, ScanCounters.Counter.RESIDENT_SCANS, 1);

@@ -12,12 +12,20 @@ final class RunCompactor {
   private final Workspace workspace;
   private final int oldestVersion;
   private final long floor;
+  private final int firstWholeVersion;
 
   /**
-   * No later scan may read a version before {@code oldestVersion} or a time below {@code floor}.
+   * No later scan may read a version before {@code oldestVersion}, or a time below {@code floor}
+   * except in the rows from {@code firstWholeVersion} on.
    */
   RunCompactor(
-      RowLayout layout, NativeMemory memory, Workspace workspace, int oldestVersion, long floor) {
+      RowLayout layout,
+      NativeMemory memory,
+      Workspace workspace,
+      int oldestVersion,
+      long floor,
+      int firstWholeVersion) {
+    this.firstWholeVersion = firstWholeVersion;
     this.layout = layout;
     this.memory = memory;
     this.workspace = workspace;
@@ -52,8 +60,7 @@ final class RunCompactor {
     RunList removed = workspace.oldRuns;
     removed.clearRuns();
     partition.removeRuns(
-        index ->
-            partition.getMaxTime(index) < floor || partition.getEndVersion(index) <= oldestVersion,
+        index -> isBelowFloor(partition, index) || partition.getEndVersion(index) <= oldestVersion,
         removed);
     for (int index = 0; index < removed.getSize(); index++) {
       removeKeys(partition, removed.getRun(index));
@@ -91,6 +98,12 @@ final class RunCompactor {
       }
       end = Math.min(start, end - 1);
     }
+  }
+
+  private boolean isBelowFloor(Partition partition, int index) {
+    return partition.getMaxTime(index) < floor
+        && Runs.getMaxCode(partition.getRun(index), layout.getBeginVersionColumn())
+            < firstWholeVersion;
   }
 
   private boolean hasOwnIndex(Partition partition) {
@@ -157,9 +170,10 @@ final class RunCompactor {
   private void writeRuns(Partition partition) {
     RowBuffer buffer = workspace.merged;
     // Versions that no scan distinguishes become equal, and so take no space.
+    int minVersion = Math.min(oldestVersion, firstWholeVersion - 1);
     long[] beginVersions = buffer.getCodes(layout.getBeginVersionColumn());
     for (int row = 0; row < buffer.getRowCount(); row++) {
-      beginVersions[row] = Math.max(beginVersions[row], oldestVersion);
+      beginVersions[row] = Math.max(beginVersions[row], minVersion);
     }
     for (int start = 0; start < buffer.getRowCount(); start += Runs.MAX_ROW_COUNT) {
       int count = Math.min(Runs.MAX_ROW_COUNT, buffer.getRowCount() - start);

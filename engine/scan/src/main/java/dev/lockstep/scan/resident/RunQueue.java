@@ -45,15 +45,15 @@ final class RunQueue implements AutoCloseable {
   static @Nullable RunQueue open(ResidentRows rows, RunRange range, CompiledFilter filter) {
     RunQueue queue = new RunQueue(rows.getMemory(), filter);
     synchronized (queue.unread) {
-      range.visitRuns(
-          rows,
+      rows.visitRuns(
+          range,
           run -> {
             Runs.retainRun(run);
             queue.unread.runs.addRun(run);
             queue.rowCount += Runs.getRowCount(run);
           });
     }
-    if (rows.canRead(range.version(), range.times())) {
+    if (rows.canRead(range)) {
       return queue;
     }
     queue.close();

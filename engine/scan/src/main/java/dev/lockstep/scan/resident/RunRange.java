@@ -1,34 +1,31 @@
 package dev.lockstep.scan.resident;
 
 import dev.lockstep.format.filter.Filter;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that a scan has to test.
  *
  * @param partitions null for all
+ * @param commits if not null, only their rows are read, and also below the floor
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-record RunRange(int version, int @Nullable [] partitions, TimeRange times) {
+record RunRange(
+    int version, int @Nullable [] partitions, TimeRange times, @Nullable CommitSet commits) {
   static RunRange of(RowLayout layout, int version, Filter filter) {
-    return new RunRange(
-        version,
-        layout.findPartitions(filter),
-        TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn())));
+    return new RunRange(version, null, TimeRange.ALL, null).withFilter(layout, filter);
   }
 
-  /** {@code visitor} must retain a run to use it later. */
-  void visitRuns(ResidentRows rows, LongConsumer visitor) {
-    int beginColumn = rows.getLayout().getBeginVersionColumn();
-    rows.visitRuns(
-        version,
-        partitions,
-        times,
-        run -> {
-          if (Runs.getEndVersion(run) > version && Runs.getMinCode(run, beginColumn) <= version) {
-            visitor.accept(run);
-          }
-        });
+  RunRange withFilter(RowLayout layout, Filter filter) {
+    TimeRange newTimes = TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn()));
+    return new RunRange(version, layout.findPartitions(filter), newTimes, commits);
+  }
+
+  RunRange withVersion(int newVersion) {
+    return new RunRange(newVersion, partitions, times, commits);
+  }
+
+  RunRange withCommits(CommitSet newCommits) {
+    return new RunRange(version, partitions, times, newCommits);
   }
 }

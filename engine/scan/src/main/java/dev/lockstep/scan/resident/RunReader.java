@@ -18,7 +18,7 @@ final class RunReader implements ScanReader {
   private final ScanContext context;
   private final ResidentRows rows;
   private final RunQueue queue;
-  private final int version;
+  private final RunRange range;
   private final RunSelector selector;
   private final List<VectorBuilder> builders;
   private final RunList segment = new RunList();
@@ -27,11 +27,15 @@ final class RunReader implements ScanReader {
   private long testedRowCount;
 
   RunReader(
-      ScanContext context, ResidentRows rows, RunQueue queue, int version, List<Column> columns) {
+      ScanContext context,
+      ResidentRows rows,
+      RunQueue queue,
+      RunRange range,
+      List<Column> columns) {
     this.context = context;
     this.rows = rows;
     this.queue = queue;
-    this.version = version;
+    this.range = range;
     this.selector = new RunSelector(rows.getLayout());
     this.builders = new ArrayList<>(columns.size());
     columns.forEach(column -> builders.add(new VectorBuilder(rows.getLayout(), column)));
@@ -89,7 +93,7 @@ final class RunReader implements ScanReader {
       int rowCount = 0;
       for (int index = 0; index < segment.getSize(); index++) {
         long run = segment.getRun(index);
-        int count = selector.selectRows(run, version, filter);
+        int count = selector.selectRows(run, range.version(), range.commits(), filter);
         if (count > 0 && !targets.isEmpty()) {
           int[] selected = count == Runs.getRowCount(run) ? null : selector.listRows();
           for (VectorBuilder target : targets) {

@@ -6,6 +6,7 @@ import dev.lockstep.scan.filter.CodedRows;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.filter.RowMasks;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the rows of a run that are visible at a version and match a filter. Not thread-safe. */
 final class RunSelector implements CodedRows {
@@ -21,8 +22,9 @@ final class RunSelector implements CodedRows {
     this.layout = layout;
   }
 
-  /** Returns the number of selected rows. */
-  int selectRows(long selectedRun, int version, CompiledFilter filter) {
+  /** Returns the number of selected rows. If {@code commits} is not null, all are from those. */
+  int selectRows(
+      long selectedRun, int version, @Nullable CommitSet commits, CompiledFilter filter) {
     run = selectedRun;
     rowCount = Runs.getRowCount(run);
     int wordCount = Runs.countMaskWords(rowCount);
@@ -36,6 +38,9 @@ final class RunSelector implements CodedRows {
     }
     if (Runs.getMaxCode(run, layout.getBeginVersionColumn()) > version) {
       excludeLaterRows(version);
+    }
+    if (commits != null) {
+      excludeOtherCommits(commits);
     }
     int count = 0;
     for (int word = 0; word < wordCount; word++) {
@@ -56,6 +61,19 @@ final class RunSelector implements CodedRows {
     long[] begins = unpackColumn(layout.getBeginVersionColumn());
     for (int row = 0; row < rowCount; row++) {
       mask[row / Long.SIZE] &= ~((begins[row] > version ? 1L : 0L) << row);
+    }
+  }
+
+  private void excludeOtherCommits(CommitSet commits) {
+    int column = layout.getBeginVersionColumn();
+    if (Runs.getWidth(run, column) == 0 && commits.containsVersion(Runs.getMinCode(run, column))) {
+      return;
+    }
+    for (int word = 0; word < Runs.countMaskWords(rowCount); word++) {
+      for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+        int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        mask[word] &= ~((commits.containsVersion(Runs.getCode(run, column, row)) ? 0L : 1L) << row);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.resident;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.table.Table;
 import java.time.Duration;
@@ -20,6 +22,9 @@ final class TableDemand {
 
   private static final int MIN_VERSION_COUNT = 3;
 
+  /** A view scan reads few of the rows for which its column would take memory. */
+  private static final int MAX_VIEW_SCANS_PER_COLUMN_USE = 4;
+
   private static final Duration MIN_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_PLAN_DELAY = Duration.ofSeconds(10);
   private static final Duration MAX_LOAD_DELAY = Duration.ofMinutes(5);
@@ -33,6 +38,7 @@ final class TableDemand {
   private final MonotonicClock clock;
   private final boolean isEager;
   private final Deque<ScanSample> samples = new ArrayDeque<>();
+  private final Deque<ScanSample> viewSamples = new ArrayDeque<>();
   private final Set<Integer> deleteColumnIds = new HashSet<>();
   private final Set<Integer> wideColumnIds = new HashSet<>();
   private Table newestTable;
@@ -65,6 +71,15 @@ final class TableDemand {
       versionCount = Math.min(MIN_VERSION_COUNT, versionCount + 1);
     }
     recordTable(table);
+  }
+
+  /** A lookup that a materialized view answers affects only the columns. */
+  synchronized void recordViewScan(ScanSample sample) {
+    if (viewSamples.size() == MAX_SAMPLE_COUNT) {
+      viewSamples.remove();
+    }
+    viewSamples.add(sample);
+    recentScanCount++;
   }
 
   /** A later manifest of the same content is retained for longer. */
@@ -105,8 +120,17 @@ final class TableDemand {
     nextPlanNanos = clock.getNanos();
   }
 
-  synchronized Set<Integer> getDeleteColumnIds() {
-    return Set.copyOf(deleteColumnIds);
+  /** Returns the columns that deletes have compared, and those that many view scans read. */
+  synchronized Set<Integer> listAddedColumnIds() {
+    Multiset<Integer> viewColumnIds = HashMultiset.create();
+    viewSamples.forEach(sample -> sample.columnIds().stream().forEach(viewColumnIds::add));
+    Set<Integer> columnIds = new HashSet<>(viewColumnIds.elementSet());
+    columnIds.removeIf(
+        id ->
+            !isEager
+                && viewColumnIds.count(id) * MAX_VIEW_SCANS_PER_COLUMN_USE < viewSamples.size());
+    columnIds.addAll(deleteColumnIds);
+    return columnIds;
   }
 
   synchronized Set<Integer> getWideColumnIds() {

@@ -254,7 +254,7 @@ final class TableResidency {
               environment.limits(),
               environment.store(),
               request -> environment.internalScanner().apply(context, request))
-          .createPlan(current, demand.getDeleteColumnIds(), demand.getWideColumnIds())
+          .createPlan(current, demand.listAddedColumnIds(), demand.getWideColumnIds())
           .ifPresentOrElse(plan -> applyPlan(context, current, plan), this::evictRows);
     } catch (RuntimeException e) {
       LOG.debug("table={} was not loaded", demand.getNewestTable().getName(), e);

@@ -25,9 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of two scans whose filters exclude each other: first the resident ones from a floor on,
- * and then those of the files below it. The floor is fixed in both filters, so it does not matter
- * whether that of the table rises meanwhile.
+ * The rows of two disjoint scans: first resident ones, and then those of files. They are divided at
+ * a time or by commits, which stay fixed however the resident table changes meanwhile.
  */
 final class UnionScan implements Scan {
   /** Exceeds the segments of any first scan. */

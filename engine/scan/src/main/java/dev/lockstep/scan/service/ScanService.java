@@ -170,7 +170,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   }
 
   /** Scans the files of a committed table, and prepares its next files for similar scans. */
-  private Scan openWatchedScan(ScanContext context, ScanRequest request) {
+  private LiveRowScan openWatchedScan(ScanContext context, ScanRequest request) {
     Table table = request.table();
     TableWatch watch = watchTable(table);
     watch.recordScan(request);

@@ -53,6 +53,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,11 +184,30 @@ public final class LiveRowScan implements Scan {
 
   @Override
   public Optional<RollupSplit> splitByRollup(RollupRequest rollup) {
+    return splitByRollup(rollup, _ -> List.of());
+  }
+
+  /**
+   * Like {@link #splitByRollup(RollupRequest)}. {@code replacer} gets the files all of whose live
+   * rows the split would read, and returns those that the caller reads in another way.
+   */
+  public Optional<RollupSplit> splitByRollup(
+      RollupRequest rollup, UnaryOperator<List<FileEntry>> replacer) {
     RollupCoverage coverage = new RollupCoverage(view, deletions, queue.getFilter(), rollup);
     rollupListener.accept(rollup, coverage.cacheableFiles);
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
     }
+    Set<Long> replacedIds = new HashSet<>();
+    replacer
+        .apply(
+            coverage.rawFiles.stream()
+                .map(ScanEntry::getEntry)
+                .filter(entry -> !coverage.touchedGroups.containsKey(entry.id()))
+                .toList())
+        .forEach(entry -> replacedIds.add(entry.id()));
+    List<ScanEntry> rawFiles = new ArrayList<>(coverage.rawFiles);
+    rawFiles.removeIf(file -> replacedIds.contains(file.getEntry().id()));
     TableView groupView =
         view.replaceEntries(
             rollup.schema(),
@@ -209,11 +229,7 @@ public final class LiveRowScan implements Scan {
             new AtomicReference<@Nullable Filter>());
     Scan rows =
         new LiveRowScan(
-            context,
-            rowView,
-            request,
-            new IndexNode(List.of(), coverage.rawFiles),
-            uncountedFilter);
+            context, rowView, request, new IndexNode(List.of(), rawFiles), uncountedFilter);
     return Optional.of(
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
