@@ -32,12 +32,8 @@ public final class MemoryBudget {
   public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;
 
-  /**
-   * The native memory of resident tables: as much as the heap, but at most a third of what the heap
-   * leaves. The other two thirds are for DuckDB, the small files and the operating system.
-   */
-  public static final long RESIDENT_BYTES =
-      Math.clamp((getPhysicalBytes() - HEAP_BYTES) / 3, 0, HEAP_BYTES);
+  /** The native memory of resident tables; see {@link #computeResidentBytes}. */
+  public static final long RESIDENT_BYTES = computeResidentBytes(getPhysicalBytes(), HEAP_BYTES);
 
   /** A lease up to this size is never refused. */
   static final long MAX_FREE_BYTES = 64 << 10;
@@ -75,6 +71,17 @@ public final class MemoryBudget {
   MemoryBudget(long heapBytes, int maxLargeLoadCount, MonotonicClock clock) {
     this.heapBytes = heapBytes;
     this.loadQueue = new LoadQueue(this, heapBytes, maxLargeLoadCount, clock);
+  }
+
+  /**
+   * Returns at most the heap, and a quarter of the machine. The heap, the small files and DuckDB's
+   * default limit come first, and a quarter of the rest stays for the JVM and the operating system.
+   */
+  static long computeResidentBytes(long physicalBytes, long heapBytes) {
+    long smallFileBytes = heapBytes / 12;
+    long duckDbBytes = (1536L + 768) << 20;
+    long freeBytes = physicalBytes - heapBytes - smallFileBytes - duckDbBytes;
+    return Math.clamp(Math.min(freeBytes / 4 * 3, physicalBytes / 4), 0, heapBytes);
   }
 
   /** Returns the memory of the machine, or the limit of its container. */

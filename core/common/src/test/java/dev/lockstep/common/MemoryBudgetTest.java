@@ -15,6 +15,13 @@ class MemoryBudgetTest {
   private final MemoryBudget budget = new MemoryBudget(1200 * MIB);
 
   @Test
+  void givesResidentTablesWhatTheHeapAndDuckDbLeave() {
+    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 1024 * MIB) / MIB).isEqualTo(512);
+    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 3072 * MIB)).isZero();
+    assertThat(MemoryBudget.computeResidentBytes(65_536 * MIB, 1024 * MIB)).isEqualTo(1024 * MIB);
+  }
+
+  @Test
   void leavesAThirdOfEachQuarterToOtherActiveTenants() {
     TenantShares shares = new TenantShares(() -> 0);
     TenantShare flooding = shares.getShare("flooding");

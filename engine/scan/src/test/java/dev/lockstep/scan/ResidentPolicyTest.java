@@ -174,6 +174,8 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(HashMultiset.create(readRows(resident.openScan(this, request)))).isEqualTo(expected);
     assertThat(counters.get(Counter.RESIDENT_SCANS)).isOne();
     assertThat(counters.get(Counter.FETCHED_BYTES)).isZero();
+    assertThat(counters.get(Counter.FILES)).isZero();
+    assertThat(counters.get(Counter.PRUNED_FILES)).isEqualTo(12);
   }
 
   @Test

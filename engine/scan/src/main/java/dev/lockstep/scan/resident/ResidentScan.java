@@ -45,11 +45,18 @@ final class ResidentScan implements Scan {
 
   private static final int SAMPLED_RUN_COUNT = 8;
 
+  /** Learns once that a pass reads resident rows. */
+  @FunctionalInterface
+  interface UseListener {
+    /** {@code keepsStoredOrder} is true under a row policy. */
+    void recordUse(boolean keepsStoredOrder);
+  }
+
   private final ScanContext context;
   private final ResidentRows rows;
   private final ScanRequest request;
   private final Function<ScanRequest, Scan> fileScanner;
-  private final Runnable useListener;
+  private final UseListener useListener;
 
   /** Includes each filter of {@link #narrow} until the first read. */
   private Filter filter;
@@ -68,14 +75,13 @@ final class ResidentScan implements Scan {
 
   private @Nullable RunReader reader;
 
-  /** {@code useListener} runs once if any pass reads resident rows. */
   ResidentScan(
       ScanContext context,
       ResidentRows rows,
       ScanRequest request,
       RunRange range,
       Function<ScanRequest, Scan> fileScanner,
-      Runnable useListener) {
+      UseListener useListener) {
     this.context = context;
     this.rows = rows;
     this.request = request;
@@ -134,7 +140,7 @@ final class ResidentScan implements Scan {
     }
     if (opened != null && !hasReportedUse) {
       hasReportedUse = true;
-      useListener.run();
+      useListener.recordUse(keepsStoredOrder);
     }
     return opened;
   }

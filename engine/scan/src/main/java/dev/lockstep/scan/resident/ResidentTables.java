@@ -262,10 +262,20 @@ public final class ResidentTables {
         fileRequest ->
             (fileRequest.entries() == null ? fileScanner : environment.internalScanner())
                 .apply(context, fileRequest),
-        () -> {
+        isRestricted -> {
+          // A tenant gets no counts of files, and a view's scan counts them itself.
+          if (!isRestricted && request.entries() == null) {
+            countPrunedFiles(context, request.table());
+          }
           environment.store().addCount(context, ScanCounters.Counter.SCANS, 1);
           environment.store().addCount(context, ScanCounters.Counter.RESIDENT_SCANS, 1);
         });
+  }
+
+  private void countPrunedFiles(ScanContext context, Table table) {
+    TableResidency residency = tablesById.get(table.getId());
+    long fileCount = residency == null ? table.countFiles() : residency.countFiles(table);
+    context.getCounters().addPrunedFiles(table.getId(), fileCount);
   }
 
   public boolean isResident(TableName name) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
@@ -54,6 +55,8 @@ final class TableResidency {
 
   private static final int TICKS_PER_SWEEP = 5;
 
+  private record FileCount(NodeRef manifestRef, long count) {}
+
   private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
@@ -61,6 +64,7 @@ final class TableResidency {
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
+  private volatile @Nullable FileCount lastFileCount;
   private volatile long loadNanos;
   private volatile boolean isClosed;
   private long tickCount;
@@ -84,6 +88,16 @@ final class TableResidency {
 
   TableDemand getDemand() {
     return demand;
+  }
+
+  /** Like {@link Table#countFiles}, which reads the backlog, but once for successive scans. */
+  long countFiles(Table table) {
+    FileCount known = lastFileCount;
+    if (known == null || !known.manifestRef.equals(table.getManifestRef())) {
+      known = new FileCount(table.getManifestRef(), table.countFiles());
+      lastFileCount = known;
+    }
+    return known.count;
   }
 
   @Nullable ResidentTable findResident() {
