@@ -1,5 +1,6 @@
 package dev.lockstep.executor.expression;
 
+import org.jspecify.annotations.Nullable;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,13 @@ final class Casts {
         || (source.isExact() && !source.isWide() && target.kind() == Kind.DOUBLE);
   }
 
+  /** Returns the function of a cast whose source is VARCHAR. */
+  static Function<String, @Nullable Object> createTextCast(Call call) {
+    Function<String, Object> parser = TextParsers.getParser(call.type());
+    boolean skipsWords = call.name().equals("try_cast") && call.type().isExact();
+    return text -> skipsWords && isWord(text) ? null : parser.apply(text);
+  }
+
   private static Kernel createKernel(Call call) {
     ValueType source = call.getArgumentType(0);
     ValueType target = call.type();
@@ -60,12 +68,8 @@ final class Casts {
           call, values -> values[0].equals("null") ? null : parser.apply((String) values[0]));
     }
     if (source.kind() == Kind.VARCHAR) {
-      Function<String, Object> parser = TextParsers.getParser(target);
-      boolean skipsWords = call.name().equals("try_cast") && target.isExact();
-      return MemoizingKernel.create(
-          call,
-          values ->
-              skipsWords && isWord((String) values[0]) ? null : parser.apply((String) values[0]));
+      Function<String, @Nullable Object> textCast = createTextCast(call);
+      return MemoizingKernel.create(call, values -> textCast.apply((String) values[0]));
     }
     if (target.kind() == Kind.VARCHAR) {
       Function<Object, String> formatter = TextFormats.getFormatter(source);

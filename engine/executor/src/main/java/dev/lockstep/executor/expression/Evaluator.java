@@ -51,6 +51,12 @@ public interface Evaluator {
           when call.name().equals("cast")
               && Casts.keepsRepresentation(call.getArgumentType(0), call.type()) ->
           createNode(call.arguments().getFirst(), context);
+      case Call call when JsonFunctions.isNumberExtraction(call) ->
+          createCall(
+              JsonFunctions.createNumberKernel(call),
+              ((Call) call.arguments().getFirst()).arguments(),
+              call.type(),
+              context);
       case Call call ->
           createCall(Functions.createKernel(call), call.arguments(), call.type(), context);
     };

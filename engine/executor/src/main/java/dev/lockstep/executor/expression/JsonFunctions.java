@@ -1,5 +1,9 @@
 package dev.lockstep.executor.expression;
 
+import dev.lockstep.executor.expression.ValueType.Kind;
+import java.util.function.Function;
+import java.util.Set;
+import com.fasterxml.jackson.core.io.NumberInput;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +34,9 @@ final class JsonFunctions {
   private static final CharMatcher ESCAPED =
       CharMatcher.anyOf("\"\\").or(CharMatcher.inRange('\0', '\037'));
 
+  private static final Set<Kind> NUMBER_KINDS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DOUBLE);
+  private static final long NO_INTEGER = Long.MIN_VALUE;
+
   private JsonFunctions() {}
 
   static void register(Functions functions) {
@@ -51,41 +58,89 @@ final class JsonFunctions {
 
   @FunctionalInterface
   private interface ValueReader {
-    @Nullable String read(JsonParser parser) throws IOException;
+    @Nullable String read(String document, int start, int end);
   }
 
   /** Returns {@code document} if it is one standard JSON value. */
   static String checkDocument(String document) {
-    checkSupported(!document.contains("\\u"), "JSON with Unicode escapes");
-    try (JsonParser parser = FACTORY.createParser(document)) {
-      checkSupported(
-          parser.nextToken() != null && parser.skipChildren().nextToken() == null,
-          "malformed JSON");
-      return document;
-    } catch (IOException _) {
-      throw new UnsupportedPlanException("malformed JSON");
-    }
+    var _ = new JsonTokens().addDocument(document);
+    return document;
   }
 
   private static Kernel createExtraction(Call call, ValueReader reader) {
-    call.checkSignature(call.getArgumentType(0).isText());
-    List<Object> path =
-        call.arguments().size() == 1 ? List.of() : parsePath(call.getConstant(1, Object.class));
-    return MemoizingKernel.create(
+    return createExtractor(
         call,
-        values -> {
-          try (JsonParser parser = FACTORY.createParser(checkDocument((String) values[0]))) {
-            parser.nextToken();
-            for (Object step : path) {
-              if (!moveToChild(parser, step)) {
-                return null;
-              }
-            }
-            return reader.read(parser);
-          } catch (IOException _) {
-            throw new UnsupportedPlanException("malformed JSON");
+        (document, start, end, result, row) -> result.setValue(row, reader.read(document, start, end)));
+  }
+
+  private static Kernel createExtractor(Call call, JsonExtractor.ValueWriter writer) {
+    call.checkSignature(call.getArgumentType(0).isText());
+    return new JsonExtractor(
+        call.arguments().size() == 1 ? List.of() : parsePath(call.getConstant(1, Object.class)),
+        writer);
+  }
+
+  /** Returns whether {@code call} casts extracted text to a type of {@link #createNumberKernel}. */
+  static boolean isNumberExtraction(Call call) {
+    return (call.name().equals("cast") || call.name().equals("try_cast"))
+        && call.arguments().getFirst() instanceof Call inner
+        && (inner.name().equals("->>") || inner.name().equals("json_extract_string"))
+        && NUMBER_KINDS.contains(call.type().kind());
+  }
+
+  /** Returns a kernel on the arguments of the extraction, which creates no text for a number. */
+  static Kernel createNumberKernel(Call cast) {
+    ValueType type = cast.type();
+    boolean isDouble = type.kind() == Kind.DOUBLE;
+    Function<String, @Nullable Object> textCast = Casts.createTextCast(cast);
+    return createExtractor(
+        (Call) cast.arguments().getFirst(),
+        (document, start, end, result, row) -> {
+          long integer = parsePlainInteger(document, start, end);
+          if (isDouble && integer != NO_INTEGER) {
+            result.getDoubles()[row] = (double) integer;
+          } else if (isDouble && isFraction(document, start, end)) {
+            result.getDoubles()[row] =
+                TextParsers.checkFinite(
+                    NumberInput.parseDouble(document.substring(start, end), /* useFastParser= */ true));
+          } else if (integer != NO_INTEGER
+              && integer >= type.getMinLong()
+              && integer <= type.getMaxLong()) {
+            result.getLongs()[row] = integer;
+          } else {
+            String text = readText(document, start, end);
+            result.setValue(row, text == null ? null : textCast.apply(text));
           }
         });
+  }
+
+  /** Returns {@link #NO_INTEGER} for any other value, for -0, and for too many digits. */
+  private static long parsePlainInteger(String document, int start, int end) {
+    boolean isNegative = document.charAt(start) == '-';
+    if (end - start > ValueType.MAX_LONG_DIGITS) {
+      return NO_INTEGER;
+    }
+    long value = 0;
+    for (int position = isNegative ? start + 1 : start; position < end; position++) {
+      int digit = document.charAt(position) - '0';
+      if (digit < 0 || digit > 9) {
+        return NO_INTEGER;
+      }
+      value = 10 * value + digit;
+    }
+    return !isNegative ? value : value == 0 ? NO_INTEGER : -value;
+  }
+
+  private static boolean isFraction(String document, int start, int end) {
+    char first = document.charAt(start);
+    boolean isNumber = first == '-' || (first >= '0' && first <= '9');
+    for (int position = start; isNumber && position < end; position++) {
+      char character = document.charAt(position);
+      if (character == '.' || character == 'e' || character == 'E') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns a String for each key, and a Long for each index. */
@@ -114,58 +169,70 @@ final class JsonFunctions {
     return steps;
   }
 
-  private static boolean moveToChild(JsonParser parser, Object step) throws IOException {
-    if (parser.currentToken()
-        != (step instanceof String ? JsonToken.START_OBJECT : JsonToken.START_ARRAY)) {
-      return false;
-    }
-    for (long index = 0; !parser.nextToken().isStructEnd(); index++) {
-      if (parser.currentToken() == JsonToken.FIELD_NAME) {
-        parser.nextToken();
-      }
-      if (step instanceof Long expected ? expected == index : step.equals(parser.currentName())) {
-        return true;
-      }
-      parser.skipChildren();
-    }
-    return false;
-  }
-
-  private static String readType(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> "OBJECT";
-      case START_ARRAY -> "ARRAY";
-      case VALUE_STRING -> "VARCHAR";
-      case VALUE_NUMBER_FLOAT -> "DOUBLE";
-      case VALUE_NUMBER_INT -> readJson(parser).startsWith("-") ? "BIGINT" : "UBIGINT";
-      case VALUE_NULL -> "NULL";
-      default -> "BOOLEAN";
+  private static String readType(String document, int start, int end) {
+    return switch (document.charAt(start)) {
+      case '{' -> "OBJECT";
+      case '[' -> "ARRAY";
+      case '"' -> "VARCHAR";
+      case 'n' -> "NULL";
+      case 't', 'f' -> "BOOLEAN";
+      default ->
+          isFraction(document, start, end)
+              ? "DOUBLE"
+              : readJson(document, start, end).startsWith("-") ? "BIGINT" : "UBIGINT";
     };
   }
 
-  private static @Nullable String readText(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case VALUE_NULL -> null;
-      case VALUE_STRING -> parser.getText();
-      default -> readJson(parser);
+  private static @Nullable String readText(String document, int start, int end) {
+    return switch (document.charAt(start)) {
+      case 'n' -> null;
+      case '"' ->
+          document.indexOf('\\', start, end) < 0
+              ? document.substring(start + 1, end - 1)
+              : parseValue(document.substring(start, end), JsonParser::getText);
+      default -> readJson(document, start, end);
     };
+  }
+
+  private static String readJson(String document, int start, int end) {
+    String text = document.substring(start, end);
+    if (parsePlainInteger(document, start, end) != NO_INTEGER) {
+      return text;
+    }
+    return isFraction(document, start, end)
+        ? TextFormats.formatDouble(NumberInput.parseDouble(text, /* useFastParser= */ true))
+        : parseValue(text, JsonFunctions::formatValue);
+  }
+
+  @FunctionalInterface
+  private interface ParserFunction {
+    String apply(JsonParser parser) throws IOException;
+  }
+
+  private static String parseValue(String text, ParserFunction function) {
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      parser.nextToken();
+      return function.apply(parser);
+    } catch (IOException _) {
+      throw new UnsupportedPlanException("very long JSON value");
+    }
   }
 
   /** Writes the current value as DuckDB does: without whitespace, and fractions as doubles. */
-  private static String readJson(JsonParser parser) throws IOException {
+  private static String formatValue(JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     String text = parser.getText();
     return switch (token) {
       case START_OBJECT, START_ARRAY -> {
         List<String> members = new ArrayList<>();
         while (!parser.nextToken().isStructEnd()) {
-          members.add(readJson(parser));
+          members.add(formatValue(parser));
         }
         yield text + String.join(",", members) + parser.getText();
       }
       case FIELD_NAME -> {
         parser.nextToken();
-        yield quoteText(text) + ":" + readJson(parser);
+        yield quoteText(text) + ":" + formatValue(parser);
       }
       case VALUE_STRING -> quoteText(text);
       case VALUE_NUMBER_FLOAT -> TextFormats.formatDouble(parser.getDoubleValue());
