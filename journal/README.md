@@ -65,6 +65,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [one-resolver](one-resolver.md): One component for names and rights
 - [java-executor](java-executor.md): Running DuckDB's plans in Java
 - [scalar-expressions](scalar-expressions.md): Matching DuckDB's function results
+- [json-extraction](json-extraction.md): Extracting values from JSON
 - [executor-kernels](executor-kernels.md): Computing on dictionary codes
 - [parallel-operators](parallel-operators.md): Idle cores in every operator
 - [key-ranges](key-ranges.md): Bounded memory, and scans beyond the cache

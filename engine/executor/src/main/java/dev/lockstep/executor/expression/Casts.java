@@ -1,6 +1,5 @@
 package dev.lockstep.executor.expression;
 
-import org.jspecify.annotations.Nullable;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** CAST and TRY_CAST. The time zone is UTC. */
 final class Casts {

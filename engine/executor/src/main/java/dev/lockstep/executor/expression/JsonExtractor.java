@@ -4,7 +4,6 @@ import dev.lockstep.scan.vector.Vector;
 import java.lang.ref.WeakReference;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ final class JsonExtractor implements Kernel {
   private static final int MAX_SHARED_VECTOR_COUNT = 16;
 
   /** Only the extractors keep the map alive, so no document outlives its statement. */
-  private static final ThreadLocal<WeakReference<Map<Vector, ParsedRows>>> SHARED =
+  private static final ThreadLocal<WeakReference<IdentityHashMap<Vector, ParsedRows>>> SHARED =
       ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
   /** Sets a row of the result from the characters of its value. */
@@ -67,7 +66,7 @@ final class JsonExtractor implements Kernel {
   private final List<Object> path;
   private final ValueWriter writer;
   private final JsonTokens unsharedTokens = new JsonTokens();
-  private @Nullable Map<Vector, ParsedRows> rowsByVector;
+  private @Nullable IdentityHashMap<Vector, ParsedRows> rowsByVector;
   private @Nullable Thread owner;
 
   /** See {@link JsonTokens#findValue} for {@code path}. */
@@ -101,7 +100,7 @@ final class JsonExtractor implements Kernel {
 
   /** A streamed result can continue on another thread, which must not share with the first. */
   private ParsedRows getParsedRows(Vector input) {
-    Map<Vector, ParsedRows> shared = rowsByVector;
+    IdentityHashMap<Vector, ParsedRows> shared = rowsByVector;
     if (shared == null || !Thread.currentThread().equals(owner)) {
       shared = SHARED.get().get();
       if (shared == null) {

@@ -1,22 +1,22 @@
 package dev.lockstep.executor.expression;
 
-import dev.lockstep.executor.expression.ValueType.Kind;
-import java.util.function.Function;
-import java.util.Set;
-import com.fasterxml.jackson.core.io.NumberInput;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.sql.json.JsonFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,7 +34,8 @@ final class JsonFunctions {
   private static final CharMatcher ESCAPED =
       CharMatcher.anyOf("\"\\").or(CharMatcher.inRange('\0', '\037'));
 
-  private static final Set<Kind> NUMBER_KINDS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DOUBLE);
+  private static final Set<Kind> NUMBER_KINDS =
+      Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.DOUBLE);
   private static final long NO_INTEGER = Long.MIN_VALUE;
 
   private JsonFunctions() {}
@@ -70,7 +71,8 @@ final class JsonFunctions {
   private static Kernel createExtraction(Call call, ValueReader reader) {
     return createExtractor(
         call,
-        (document, start, end, result, row) -> result.setValue(row, reader.read(document, start, end)));
+        (document, start, end, result, row) ->
+            result.setValue(row, reader.read(document, start, end)));
   }
 
   private static Kernel createExtractor(Call call, JsonExtractor.ValueWriter writer) {
@@ -102,7 +104,8 @@ final class JsonFunctions {
           } else if (isDouble && isFraction(document, start, end)) {
             result.getDoubles()[row] =
                 TextParsers.checkFinite(
-                    NumberInput.parseDouble(document.substring(start, end), /* useFastParser= */ true));
+                    NumberInput.parseDouble(
+                        document.substring(start, end), /* useFastParser= */ true));
           } else if (integer != NO_INTEGER
               && integer >= type.getMinLong()
               && integer <= type.getMaxLong()) {

@@ -37,7 +37,8 @@ class JsonExtractorTest {
   private static Kernel createExtractor(Object... path) {
     return new JsonExtractor(
         List.of(path),
-        (document, start, end, result, row) -> result.setValue(row, document.substring(start, end)));
+        (document, start, end, result, row) ->
+            result.setValue(row, document.substring(start, end)));
   }
 
   private static List<Object> extractValues(Kernel extractor, Vector input, String... documents) {
@@ -75,9 +76,11 @@ class JsonExtractorTest {
     Vector input = new Vector(Layout.OBJECTS);
 
     assertThat(extractValues(createExtractor("a", 1L), input, DOCUMENT)).containsExactly("-0.5e+3");
-    assertThat(extractValues(createExtractor("a", 2L, "b"), input, DOCUMENT)).containsExactly("null");
+    assertThat(extractValues(createExtractor("a", 2L, "b"), input, DOCUMENT))
+        .containsExactly("null");
     assertThat(extractValues(createExtractor("e"), input, DOCUMENT)).containsExactly("false");
-    for (Object[] path : new Object[][] {{"a", 4L}, {"a", 3L, 0L}, {"d", "e"}, {"b"}, {0L}, {"c"}}) {
+    for (Object[] path :
+        new Object[][] {{"a", 4L}, {"a", 3L, 0L}, {"d", "e"}, {"b"}, {0L}, {"c"}}) {
       assertThat(extractValues(createExtractor(path), input, DOCUMENT)).containsOnlyNulls();
     }
   }
