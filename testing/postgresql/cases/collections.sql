@@ -112,3 +112,4 @@ json_agg(id) FROM events WHERE false
 jsonb_set('{"a": 1}', '{a}', '2')
 jsonb_strip_nulls('{"a": null}')
 payload::jsonb - code FROM events, (VALUES (NULL::text)) t (missing) WHERE payload::jsonb - missing IS NULL
+'{}'::jsonb ? NULL::text

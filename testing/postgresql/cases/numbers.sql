@@ -219,3 +219,5 @@ round(q / 7, 2)::text FROM (SELECT DISTINCT price / 1 * 100000000000000000 AS q 
 -- Rounding beyond the first digit of the type keeps NULL, and can round up.
 round(v, -3), round(v, -2) * 12, trunc(v, -3), trunc(v, -2147483648) * 12 FROM (VALUES (999.9), (-500.0), (499.9), (NULL)) t (v)
 round(v, -2) + v, round(v, -3), round(999, -3), round(0.6, -1) FROM (VALUES (999::numeric(3)), (NULL)) t (v)
+abs(-2147483648)
+- -2147483648, -2147483648 + 1

@@ -184,7 +184,9 @@ public final class Expression {
 
   public static Expression ofInteger(long value) {
     String text = Long.toString(value);
-    return ofConstant(text, value == (int) value ? SqlType.INTEGER : SqlType.BIGINT, text);
+    // DuckDB reads -2147483648 as the negation of a BIGINT.
+    String sql = value == Integer.MIN_VALUE ? "(-2147483647 - 1)" : text;
+    return ofConstant(sql, value == (int) value ? SqlType.INTEGER : SqlType.BIGINT, text);
   }
 
   /** Returns DuckDB SQL that is valid as an operand of any operator. */

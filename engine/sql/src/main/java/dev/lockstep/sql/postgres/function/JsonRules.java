@@ -41,7 +41,8 @@ public final class JsonRules {
         call ->
             expandTemplate(
                 BOOLEAN,
-                "list_contains(%s, %s)",
+                // DuckDB finds no NULL in an empty list, instead of returning NULL.
+                "CASE WHEN %2$s IS NOT NULL THEN list_contains(%1$s, %2$s) END",
                 listMembers(call),
                 resolveArgument(call, 1, TEXT)));
     rules.addRule(

@@ -92,7 +92,8 @@ public final class Operators {
             ? Expression.ofInteger(Long.MIN_VALUE)
             : Numbers.createNumeric(negated);
       }
-      if (literal.get().equals(operand.getBareSql())) {
+      if (literal.get().equals(operand.getBareSql())
+          || Expression.ofInteger(Integer.MIN_VALUE).getBareSql().equals(operand.getBareSql())) {
         return Numbers.parseLiteral(negated.toPlainString());
       }
     }
