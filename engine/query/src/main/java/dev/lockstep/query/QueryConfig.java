@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param executorMemoryBytes the most heap for one statement of the Java executor; 0 leaves all
  *     statements to DuckDB
  * @param rowsPerWorker the fewest rows for which an operator starts a further thread
+ * @param rowsPerFragment the fewest rows for which an aggregation uses a further node
  * @param maxSerialRows above this many rows of a scan, DuckDB's Parquet reader and threads outweigh
  *     their fixed costs
  * @param pruningEnabled false reads every file; only for checking that pruning changes no result
@@ -33,11 +34,16 @@ public record QueryConfig(
     ResidentLimits residentLimits,
     long executorMemoryBytes,
     int rowsPerWorker,
+    long rowsPerFragment,
     long maxSerialRows,
     Duration defaultTimeout,
     boolean pruningEnabled) {
 
+  /** A core aggregates this many cached rows in 10 to 50 ms, far longer than a call takes. */
+  public static final long FRAGMENT_ROWS_PER_CORE = 1_000_000;
+
   public QueryConfig {
+    checkArgument(rowsPerFragment > 0, "rowsPerFragment=%s is not positive", rowsPerFragment);
     checkArgument(threadCount > 0, "threadCount=%s is not positive", threadCount);
     checkArgument(diskCacheBytes > 0, "diskCacheBytes=%s is not positive", diskCacheBytes);
     checkArgument(memoryLimitBytes > 0, "memoryLimitBytes=%s is not positive", memoryLimitBytes);
@@ -63,6 +69,7 @@ public record QueryConfig(
         .setResidentLimits(residentLimits)
         .setExecutorMemoryBytes(executorMemoryBytes)
         .setRowsPerWorker(rowsPerWorker)
+        .setRowsPerFragment(rowsPerFragment)
         .setMaxSerialRows(maxSerialRows)
         .setDefaultTimeout(defaultTimeout)
         .setPruningEnabled(pruningEnabled);
@@ -79,6 +86,7 @@ public record QueryConfig(
         new ResidentLimits(MemoryBudget.RESIDENT_BYTES, /* isEager= */ false);
     private long executorMemoryBytes = Runtime.getRuntime().maxMemory() / 12;
     private int rowsPerWorker = 65_536;
+    private long rowsPerFragment = FRAGMENT_ROWS_PER_CORE * threadCount;
     private long maxSerialRows = 2_000_000;
     private Duration defaultTimeout = Duration.ofMinutes(5);
     private boolean pruningEnabled = true;
@@ -130,6 +138,12 @@ public record QueryConfig(
     }
 
     @CanIgnoreReturnValue
+    public Builder setRowsPerFragment(long rowsPerFragment) {
+      this.rowsPerFragment = rowsPerFragment;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
     public Builder setMaxSerialRows(long maxSerialRows) {
       this.maxSerialRows = maxSerialRows;
       return this;
@@ -157,6 +171,7 @@ public record QueryConfig(
           residentLimits,
           executorMemoryBytes,
           rowsPerWorker,
+          rowsPerFragment,
           maxSerialRows,
           defaultTimeout,
           pruningEnabled);

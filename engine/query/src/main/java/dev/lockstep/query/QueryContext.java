@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.fragment.FragmentCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param yieldPoint the scheduler's part of {@link #runCheckpoint}
  * @param tenantShare what the statement's memory and its use of DuckDB count against
  * @param now the value of {@code now()}; if null, each statement reads the clock once
+ * @param fragmentCluster the nodes that share large aggregations; null to run them here
  */
 public record QueryContext(
     Snapshot snapshot,
@@ -31,7 +33,8 @@ public record QueryContext(
     Runnable yieldPoint,
     TenantShare tenantShare,
     QueryLogRows queryLog,
-    @Nullable Instant now) {
+    @Nullable Instant now,
+    @Nullable FragmentCluster fragmentCluster) {
 
   public static QueryContext of(Snapshot snapshot, AccessPolicy accessPolicy) {
     return builder(snapshot, accessPolicy).build();
@@ -49,7 +52,8 @@ public record QueryContext(
         .setLocalFiles(localFiles)
         .setScheduling(tenantShare, yieldPoint)
         .setQueryLog(queryLog)
-        .setNow(now);
+        .setNow(now)
+        .setFragmentCluster(fragmentCluster);
   }
 
   /**
@@ -74,6 +78,7 @@ public record QueryContext(
     private TenantShare tenantShare = TenantShare.UNATTRIBUTED;
     private QueryLogRows queryLog = QueryLogRows.UNAVAILABLE;
     private @Nullable Instant now;
+    private @Nullable FragmentCluster fragmentCluster;
 
     private Builder(Snapshot snapshot, AccessPolicy accessPolicy) {
       this.snapshot = snapshot;
@@ -129,6 +134,12 @@ public record QueryContext(
       return this;
     }
 
+    @CanIgnoreReturnValue
+    public Builder setFragmentCluster(@Nullable FragmentCluster fragmentCluster) {
+      this.fragmentCluster = fragmentCluster;
+      return this;
+    }
+
     public QueryContext build() {
       return new QueryContext(
           snapshot,
@@ -140,7 +151,8 @@ public record QueryContext(
           yieldPoint,
           tenantShare,
           queryLog,
-          now);
+          now,
+          fragmentCluster);
     }
   }
 }

@@ -8,10 +8,15 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.query.fragment.FragmentMetrics;
+import dev.lockstep.query.fragment.FragmentRequest;
+import dev.lockstep.query.fragment.FragmentResult;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +45,11 @@ public interface QueryEngine extends AutoCloseable {
    */
   Optional<ColumnarResult> computeResult(
       QueryContext context, String sql, List<? extends @Nullable Object> parameters);
+
+  /** Computes a part of a statement that another node coordinates, at the same version. */
+  FragmentResult computeFragment(QueryContext context, FragmentRequest request);
+
+  FragmentMetrics getFragmentMetrics();
 
   /** Writes what {@link #computeResult} has returned as an Arrow IPC stream. */
   void writeArrow(ColumnarResult result, OutputStream output) throws IOException;

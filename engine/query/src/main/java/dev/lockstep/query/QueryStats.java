@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param prunedFileCount the other data and delta files of the tables read
  * @param cacheMissCount the files, or row groups of large files, that came from the object store
  * @param resultRowCount -1 if DuckDB ran the statement, since it streams its result
+ * @param nodeCount the nodes that computed parts of the result
  * @param fallbackReason why DuckDB ran the statement, or null if the Java executor did
  */
 public record QueryStats(
@@ -19,6 +20,7 @@ public record QueryStats(
     long cacheMissCount,
     long fetchedBytes,
     long resultRowCount,
+    int nodeCount,
     Timings timings,
     @Nullable String fallbackReason) {
   /** Returns {@code java} or {@code duckdb}. */

@@ -18,6 +18,11 @@ public interface Scan extends ScanReader {
    */
   long estimateRowCount();
 
+  /** Returns an upper bound of the rows in the files that other nodes could read, without I/O. */
+  default long estimateFileRowCount() {
+    return 0;
+  }
+
   /** Like {@link #estimateRowCount}, but samples the decoded rows, and so may be too low. */
   long estimateMatchCount();
 

@@ -69,6 +69,7 @@ import dev.lockstep.server.query.ForwardedQueryHandler;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.QueryLog;
 import dev.lockstep.server.query.QueryService;
+import dev.lockstep.server.query.RemoteFragments;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.ShapeGossip;
 import dev.lockstep.server.query.SlowQueryLog;
@@ -373,7 +374,10 @@ final class NodeAssembly {
         membership,
         tenantShares,
         new QuotaLimiter(tokens.getQuotas()::findQuota, CLOCK),
-        recorder);
+        recorder,
+        isEnabled(Optimization.FRAGMENTS)
+            ? new RemoteFragments(config.name(), membership::getView, rpcClient)
+            : null);
   }
 
   private QueryService startQueryService(
@@ -447,6 +451,8 @@ final class NodeAssembly {
     QueryConfig.Builder queryConfig =
         QueryConfig.builder(config.dataDirectory().resolve("query"))
             .setThreadCount(resources.queryThreadCount())
+            .setRowsPerFragment(
+                config.tuning().fragmentRowsPerCore() * resources.queryThreadCount())
             .setMemoryLimitBytes(resources.queryMemoryBytes())
             .setDiskCacheBytes(resources.cacheBytes());
     if (!isEnabled(Optimization.MEMORY_CACHE)) {

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.query.QueryConfig;
 import dev.lockstep.server.http.CorsPolicy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -167,7 +168,8 @@ public record NodeConfig(
   public record Tuning(
       Set<Optimization> disabledOptimizations,
       Duration slowQueryThreshold,
-      long compactedFileBytes) {
+      long compactedFileBytes,
+      long fragmentRowsPerCore) {
     private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
     private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
 
@@ -182,10 +184,18 @@ public record NodeConfig(
               && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES,
           "compacted-file-size=%s is not between 4KiB and 256MiB",
           compactedFileBytes);
+      checkArgument(
+          fragmentRowsPerCore > 0 && fragmentRowsPerCore <= Integer.MAX_VALUE,
+          "fragment-rows=%s is not between 1 and 2^31-1",
+          fragmentRowsPerCore);
     }
 
     public Tuning(Set<Optimization> disabledOptimizations, Duration slowQueryThreshold) {
-      this(disabledOptimizations, slowQueryThreshold, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+      this(
+          disabledOptimizations,
+          slowQueryThreshold,
+          DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
+          QueryConfig.FRAGMENT_ROWS_PER_CORE);
     }
 
     public boolean isEnabled(Optimization optimization) {

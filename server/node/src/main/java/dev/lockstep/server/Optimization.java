@@ -17,6 +17,9 @@ public enum Optimization {
   RESIDENT_TABLES,
   /** Runs statements on cached plans in Java instead of in DuckDB. */
   JAVA_EXECUTOR,
+  /** Divides a large aggregation among the nodes that own its files. */
+  FRAGMENTS,
+
   /** Compiles code and fills caches before a starting node gets its share of the queries. */
   WARM_UP
 }

@@ -402,7 +402,8 @@ class ForwardingTest extends SingleNodeTest {
             new SlowQueryLog(Duration.ofMinutes(1)),
             new QueryLog("node", InstantSource.system()),
             new DatasetMetrics(),
-            _ -> List::of));
+            _ -> List::of),
+        /* fragments= */ null);
   }
 
   private Member startReplica() {

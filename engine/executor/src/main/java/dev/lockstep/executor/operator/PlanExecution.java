@@ -10,6 +10,10 @@ import dev.lockstep.executor.expression.Constants;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.operator.fragment.FragmentInputs;
+import dev.lockstep.executor.operator.fragment.FragmentOperator;
+import dev.lockstep.executor.operator.fragment.FragmentPlans;
+import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.executor.operator.group.AggregateOperator;
 import dev.lockstep.executor.operator.group.RollupDecision;
 import dev.lockstep.executor.operator.group.RollupScans;
@@ -41,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +69,8 @@ public final class PlanExecution implements BatchSource {
   private final IdentityHashMap<PlanNode, FirstRowsDemand> demandsByScan = new IdentityHashMap<>(1);
   private final @Nullable RollupScans rollups;
   private final boolean rewritesPlan;
+  private final PlanNode plan;
+  private final @Nullable FragmentInputs fragmentInputs;
 
   /** The open executions of key ranges. */
   private final Queue<PlanExecution> parts = new ConcurrentLinkedQueue<>();
@@ -91,6 +98,28 @@ public final class PlanExecution implements BatchSource {
       List<List<Constant>> parameters,
       ExecutionContext context,
       boolean rewritesPlan) {
+    this(plan, tables, parameters, context, rewritesPlan, /* fragmentInputs= */ null);
+  }
+
+  /** Opens one stage of a fragmented aggregation. */
+  public static PlanExecution openFragment(
+      PlanNode plan,
+      List<Table> tables,
+      List<List<Constant>> parameters,
+      ExecutionContext context,
+      FragmentInputs inputs) {
+    return new PlanExecution(plan, tables, parameters, context, /* rewritesPlan= */ false, inputs);
+  }
+
+  private PlanExecution(
+      PlanNode plan,
+      List<Table> tables,
+      List<List<Constant>> parameters,
+      ExecutionContext context,
+      boolean rewritesPlan,
+      @Nullable FragmentInputs fragmentInputs) {
+    this.plan = plan;
+    this.fragmentInputs = fragmentInputs;
     this.rewritesPlan = rewritesPlan;
     this.rollups =
         rewritesPlan && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
@@ -177,6 +206,23 @@ public final class PlanExecution implements BatchSource {
     }
   }
 
+  /** Returns the encoded groups of one fragment, whose files {@code scanner} reads. */
+  public byte[] computeFragment(FragmentRunner.Task task, Function<ScanRequest, Scan> scanner) {
+    return FragmentPlans.computeGroups(plan, tables, parameters, context, task, scanner);
+  }
+
+  /** Returns the rows of {@code merge}, given the {@code groups} of all fragments. */
+  public Batch mergeFragments(PlanNode merge, Batch groups, ExecutionContext mergeContext) {
+    try (PlanExecution execution =
+        openFragment(merge, tables, parameters, mergeContext, new FragmentInputs.Groups(groups))) {
+      return execution.root.readAllRows(mergeContext);
+    }
+  }
+
+  public PlanNode getPlan() {
+    return plan;
+  }
+
   public Operator getRoot() {
     return root;
   }
@@ -230,6 +276,23 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createUnprofiledOperator(PlanNode node) {
+    int firstScanIndex = scans.size();
+    int rollupCount = countUsedRollups();
+    Operator operator = createLocalOperator(node);
+    FragmentRunner runner = rewritesPlan ? context.findFragmentRunner() : null;
+    return runner != null
+            && node instanceof PlanNode.Aggregate aggregate
+            && rollupCount == countUsedRollups()
+        ? new FragmentOperator(
+            aggregate,
+            operator,
+            List.copyOf(scans.subList(firstScanIndex, scans.size())),
+            this,
+            runner)
+        : operator;
+  }
+
+  private Operator createLocalOperator(PlanNode node) {
     int firstScanIndex = scans.size();
     int rollupCount = countUsedRollups();
     Operator operator = createWholeOperator(node);
@@ -309,7 +372,10 @@ public final class PlanExecution implements BatchSource {
                 Suppliers.memoize(() -> definition.readAllRows(context))));
         yield createOperator(with.body());
       }
-      case PlanNode.CteScan scan -> createCteScan(scan, requireNonNull(ctes.get(scan.id())));
+      case PlanNode.CteScan scan ->
+          fragmentInputs instanceof FragmentInputs.Groups(Batch rows)
+              ? createSource(/* isOrdered= */ false, () -> (long) rows.rowCount(), () -> rows)
+              : createCteScan(scan, requireNonNull(ctes.get(scan.id())));
     };
   }
 
@@ -320,6 +386,11 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createScan(PlanNode.TableScan node) {
+    if (fragmentInputs instanceof FragmentInputs.Files(int tableIndex, var scanner)
+        && tableIndex == node.tableIndex()) {
+      ScanPlan scanPlan = planScan(node);
+      return addScan(scanPlan, scanner.apply(scanPlan.request()));
+    }
     Operator groups = rollups == null ? null : rollups.findOperator(node);
     return groups != null ? groups : addScan(planScan(node), null);
   }

@@ -51,7 +51,7 @@ public final class ScanOperator implements Operator {
     return request;
   }
 
-  int getTableIndex() {
+  public int getTableIndex() {
     return tableIndex;
   }
 
@@ -138,7 +138,7 @@ public final class ScanOperator implements Operator {
   }
 
   /** Returns an upper bound of the row count. */
-  long estimateMaxRowCount() {
+  public long estimateMaxRowCount() {
     return getScan().estimateRowCount();
   }
 

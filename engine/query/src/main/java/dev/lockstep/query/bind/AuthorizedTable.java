@@ -38,6 +38,11 @@ public final class AuthorizedTable implements AuthorizedRelation {
     return !rowFilter.isAll();
   }
 
+  /** Returns a text that is equal on all nodes that show the same rows. */
+  public String describeRowFilter() {
+    return rowFilter.toString();
+  }
+
   public ScanRequest restrictRequest(ScanRequest request) {
     return new ScanRequest(
         request.table(),

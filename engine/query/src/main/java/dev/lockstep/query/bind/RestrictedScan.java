@@ -129,6 +129,14 @@ final class RestrictedScan implements Scan {
     return new KeyDistribution(List.of(), Double.POSITIVE_INFINITY, 1, false);
   }
 
+  /**
+   * Fragments follow the files, whose number and boundaries would decide the order of the groups.
+   */
+  @Override
+  public long estimateFileRowCount() {
+    return 0;
+  }
+
   @Override
   public long estimateRowCount() {
     return countMatches();

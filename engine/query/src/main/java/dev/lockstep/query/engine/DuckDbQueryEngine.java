@@ -32,6 +32,9 @@ import dev.lockstep.query.bind.AuthorizedTable;
 import dev.lockstep.query.bind.BoundStatement;
 import dev.lockstep.query.bind.RelationResolver;
 import dev.lockstep.query.bind.StatementBinder;
+import dev.lockstep.query.fragment.FragmentMetrics;
+import dev.lockstep.query.fragment.FragmentRequest;
+import dev.lockstep.query.fragment.FragmentResult;
 import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.query.sql.template.Trait;
@@ -154,6 +157,26 @@ public final class DuckDbQueryEngine implements QueryEngine {
     try (LazyExecution execution = new LazyExecution(components, context)) {
       return createRun(execution, context, sql, parameters).computeSmallResult();
     }
+  }
+
+  @Override
+  public FragmentResult computeFragment(QueryContext context, FragmentRequest request) {
+    QueryContext atStart = context.toBuilder().setNow(request.now()).build();
+    try (LazyExecution execution = new LazyExecution(components, atStart)) {
+      return new JavaRun(
+              components,
+              components.executorResources(),
+              execution,
+              atStart,
+              request.sql(),
+              request.parameters())
+          .computeFragment(request);
+    }
+  }
+
+  @Override
+  public FragmentMetrics getFragmentMetrics() {
+    return components.executorResources().fragmentMetrics;
   }
 
   private JavaRun createRun(

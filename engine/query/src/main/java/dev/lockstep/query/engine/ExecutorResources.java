@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.common.TenantShare;
 import dev.lockstep.query.QueryConfig;
+import dev.lockstep.query.fragment.FragmentMetrics;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -16,6 +17,7 @@ final class ExecutorResources {
 
   final LongAdder statementCount = new LongAdder();
   final LongAdder fallbackCount = new LongAdder();
+  final FragmentMetrics fragmentMetrics = new FragmentMetrics();
   final long maxStatementBytes;
   final int coreCount;
 

@@ -5,6 +5,8 @@ import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSup
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.FilterDeriver;
@@ -14,9 +16,12 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.ColumnarResult;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.bind.PlannedStatement;
+import dev.lockstep.query.fragment.FragmentRequest;
+import dev.lockstep.query.fragment.FragmentResult;
 import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
@@ -204,6 +209,36 @@ final class JavaRun {
     }
   }
 
+  /** Computes one fragment for the node that coordinates this statement. */
+  FragmentResult computeFragment(FragmentRequest request) {
+    resources.threadCount.incrementAndGet();
+    long startNanos = System.nanoTime();
+    try {
+      Optional<byte[]> groups =
+          runOrFallBack(
+              () -> {
+                PlannedStatement statement = planStatement();
+                runContext.setSources(statement.sources());
+                return createFragments(statement).computeGroups(request);
+              });
+      QueryStats stats = runContext.createStats(0, 0, 0, System.nanoTime() - startNanos);
+      return new FragmentResult(
+          groups.map(UnsafeByteOperations::unsafeWrap).orElse(ByteString.EMPTY),
+          fallbackReason,
+          stats.timings().executeCpu(),
+          stats.cacheHitCount(),
+          stats.cacheMissCount(),
+          stats.fetchedBytes());
+    } finally {
+      resources.threadCount.decrementAndGet();
+      runContext.releaseMemory();
+    }
+  }
+
+  private StatementFragments createFragments(PlannedStatement statement) {
+    return new StatementFragments(components, runContext, context, statement, sql, parameters);
+  }
+
   private <T> Optional<T> runOrFallBack(Supplier<T> step) {
     try {
       return Optional.of(step.get());
@@ -249,6 +284,9 @@ final class JavaRun {
   private ColumnarResult runStatement(boolean mayStream) {
     long startNanos = System.nanoTime();
     PlannedStatement statement = planStatement();
+    if (context.fragmentCluster() != null) {
+      runContext.setFragmentRunner(createFragments(statement));
+    }
     PlanExecution running = startPlan(statement);
     List<ScanRequest> scans = running.listScans();
     long plannedNanos = System.nanoTime();

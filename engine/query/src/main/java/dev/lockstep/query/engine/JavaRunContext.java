@@ -8,11 +8,13 @@ import dev.lockstep.duckdb.LegacyPredicates;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.ExecutionContext;
 import dev.lockstep.executor.operator.Workers;
+import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryStats;
 import dev.lockstep.query.bind.AuthorizedTable;
+import dev.lockstep.query.fragment.FragmentResult;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
@@ -20,9 +22,12 @@ import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gives one statement of the Java executor its scans, memory and workers, and times its waits. */
 final class JavaRunContext implements ExecutionContext, ScanContext {
@@ -44,8 +49,12 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   private long fetchNanos;
   private long queueNanos;
   private boolean isProfiled;
+  private boolean followsTables = true;
+  private @Nullable FragmentRunner fragmentRunner;
 
   // Guarded by this.
+  private final Set<String> remoteNodes = new HashSet<>();
+  private long remoteCpuNanos;
   private long usedBytes;
   private long reservedBytes;
   private boolean hasStatementLimit = true;
@@ -72,7 +81,43 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   @Override
   public Scan openScan(ScanRequest request) {
     return getSource(request)
-        .openScan(request, allowed -> components.scanner().openScan(this, allowed));
+        .openScan(
+            request,
+            allowed ->
+                followsTables
+                    ? components.scanner().openScan(this, allowed)
+                    : components.scanner().openInternalScan(this, allowed));
+  }
+
+  /**
+   * Keeps a fragment from making this node prepare each later commit to the tables that it joins.
+   */
+  void disableFollowing() {
+    followsTables = false;
+  }
+
+  void setFragmentRunner(FragmentRunner runner) {
+    fragmentRunner = runner;
+  }
+
+  @Override
+  public @Nullable FragmentRunner findFragmentRunner() {
+    return fragmentRunner;
+  }
+
+  synchronized void recordFragment(String node, FragmentResult result) {
+    remoteNodes.add(node);
+    remoteCpuNanos += result.cpuTime().toNanos();
+    counters.add(ScanCounters.Counter.CACHE_HITS, result.cacheHitCount());
+    counters.add(ScanCounters.Counter.CACHE_MISSES, result.cacheMissCount());
+    counters.add(ScanCounters.Counter.FETCHED_BYTES, result.fetchedBytes());
+  }
+
+  /** Counts the wait for other nodes as one for data. */
+  void recordRemoteWait(long waitNanos) {
+    if (owner.equals(Thread.currentThread())) {
+      fetchNanos += waitNanos;
+    }
   }
 
   AuthorizedTable getSource(ScanRequest request) {
@@ -204,8 +249,9 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   /**
    * Returns the statistics of a statement whose execution, waits included, took {@code runNanos}.
    */
-  QueryStats createStats(long rowCount, long parseNanos, long planNanos, long runNanos) {
-    long executeNanos = runNanos - fetchNanos - queueNanos;
+  synchronized QueryStats createStats(
+      long rowCount, long parseNanos, long planNanos, long runNanos) {
+    long executeNanos = Math.max(0, runNanos - fetchNanos - queueNanos);
     return new QueryStats(
         counters.get(ScanCounters.Counter.FILES),
         counters.get(ScanCounters.Counter.PRUNED_FILES),
@@ -213,13 +259,14 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
         counters.get(ScanCounters.Counter.CACHE_MISSES),
         counters.get(ScanCounters.Counter.FETCHED_BYTES),
         rowCount,
+        1 + remoteNodes.size(),
         new QueryStats.Timings(
             Duration.ofNanos(parseNanos),
             Duration.ofNanos(planNanos),
             Duration.ofNanos(fetchNanos),
             Duration.ofNanos(queueNanos),
             Duration.ofNanos(executeNanos),
-            Duration.ofNanos(executeNanos + workers.getUsedNanos())),
+            Duration.ofNanos(executeNanos + workers.getUsedNanos() + remoteCpuNanos)),
         null);
   }
 }

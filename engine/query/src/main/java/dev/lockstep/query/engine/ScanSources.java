@@ -316,6 +316,7 @@ final class ScanSources {
         counters.get(ScanCounters.Counter.CACHE_MISSES),
         counters.get(ScanCounters.Counter.FETCHED_BYTES),
         /* resultRowCount= */ -1,
+        /* nodeCount= */ 1,
         timings,
         fallbackReason);
   }

@@ -14,6 +14,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.QueryMetrics;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.sql.SqlLiterals;
 import java.lang.management.ManagementFactory;
@@ -124,6 +125,9 @@ final class ExecutorDifferentialTest {
   /** Reads resident rows wherever it can. Its clock stands still, so no version expires. */
   private QueryEngine residentEngine;
 
+  /** Divides even the smallest tables among nodes, all of which it stands for. */
+  private QueryEngine fragmentEngine;
+
   private final AtomicLong workerCheckpointCount = new AtomicLong();
   private final Multiset<String> parallelOutcomes = TreeMultiset.create();
 
@@ -178,11 +182,13 @@ final class ExecutorDifferentialTest {
                     .build(),
                 warehouse.store);
         var openedResidentEngine = openResidentEngine(warehouse);
+        var openedFragmentEngine = openFragmentEngine(warehouse);
         var openedReference = new ReferenceResults(fingerprintFile)) {
       engine = openedEngine;
       parquetEngine = openedParquetEngine;
       parallelEngine = openedParallelEngine;
       residentEngine = openedResidentEngine;
+      fragmentEngine = openedFragmentEngine;
       reference = openedReference;
       Random random = new Random(seed);
       tables = new GeneratedTables(warehouse, engine, reference, random);
@@ -203,6 +209,9 @@ final class ExecutorDifferentialTest {
       runRound(random, shapeCount);
       QueryMetrics metrics = residentEngine.getMetrics();
       assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 3);
+      FragmentMetrics fragments = fragmentEngine.getFragmentMetrics();
+      assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(isTenant ? 0 : shapeCount);
+      assertThat(fragments.getFailureCount()).isLessThanOrEqualTo(fragments.getCallCount() / 20);
     }
     System.out.printf(
         "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s parallelOutcomes=%s%n",
@@ -232,6 +241,24 @@ final class ExecutorDifferentialTest {
             .setResidentLimits(new ResidentLimits(1L << 32, /* isEager= */ true))
             .build();
     return new DuckDbQueryEngine(config, warehouse.store, () -> 0, InstantSource.system());
+  }
+
+  private QueryEngine openFragmentEngine(TestWarehouse warehouse) {
+    QueryConfig config =
+        QueryConfig.builder(directory.resolve("fragments"))
+            .setThreadCount(1)
+            .setRowsPerFragment(1)
+            .setResidentLimits(ResidentLimits.NONE)
+            .build();
+    return new DuckDbQueryEngine(config, warehouse.store);
+  }
+
+  private QueryResult executeInFragments(
+      QueryContext context, String sql, List<Object> parameters) {
+    return fragmentEngine.execute(
+        new InProcessCluster(fragmentEngine, context, 4).createCoordinatorContext(),
+        sql,
+        parameters);
   }
 
   /** The later versions then become resident by their commits, and not by a load. */
@@ -305,6 +332,11 @@ final class ExecutorDifferentialTest {
           parallelOutcomes.add(
               runStatement("parallel", statement, context, version, this::executeInParallel));
           var _ = runStatement("resident", statement, context, version, residentEngine::execute);
+          // A table with hidden rows is never divided.
+          if (context.accessPolicy().findTenant().isEmpty()) {
+            var _ =
+                runStatement("fragments", statement, context, version, this::executeInFragments);
+          }
         }
       }
       if (run == 0) {

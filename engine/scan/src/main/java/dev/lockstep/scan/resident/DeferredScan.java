@@ -87,6 +87,11 @@ final class DeferredScan implements Scan {
   }
 
   @Override
+  public long estimateFileRowCount() {
+    return getRows().estimateFileRowCount();
+  }
+
+  @Override
   public long estimateRowCount() {
     return getRows().estimateRowCount();
   }

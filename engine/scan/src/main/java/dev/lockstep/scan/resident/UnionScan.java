@@ -106,6 +106,11 @@ final class UnionScan implements Scan {
   }
 
   @Override
+  public long estimateFileRowCount() {
+    return second.estimateFileRowCount();
+  }
+
+  @Override
   public long estimateRowCount() {
     return first.estimateRowCount() + second.estimateRowCount();
   }

@@ -25,6 +25,7 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
+import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.CachedPartials;
@@ -233,6 +234,35 @@ public final class ScanService implements TableScanner, AutoCloseable {
         openReservedView(context, request.table()),
         openReservedView(context, other),
         request);
+  }
+
+  /**
+   * Returns the data files of {@code request}. Its key is the first sort column, or the lookup
+   * column.
+   */
+  public List<SelectedFile> listSelectedFiles(ScanContext context, ScanRequest request) {
+    Table table = request.table();
+    Set<Integer> columnIds = new HashSet<>();
+    table.getSchema().getSortColumns().stream().limit(1).map(Column::id).forEach(columnIds::add);
+    findLookupColumn(table.getId()).ifPresent(columnIds::add);
+    TableView view = openReservedView(context, table);
+    CompiledFilter keys = view.compileFilter(request.filter().restrictTo(columnIds));
+    return view.listMatchingEntries(request.filter()).stream()
+        .map(
+            entry ->
+                new SelectedFile(
+                    entry.getEntry().id(),
+                    entry.getFile().location(),
+                    keys.mustMatch(entry) ? entry.getRowCount() : 0))
+        .toList();
+  }
+
+  /**
+   * Scans some of the {@link #listSelectedFiles}. It caches them, but does not follow the table.
+   */
+  public Scan openFragmentScan(ScanContext context, ScanRequest request, Set<Long> entryIds) {
+    return LiveRowScan.openEntries(
+        context, openReservedView(context, request.table()), request, entryIds);
   }
 
   private TableWatch watchTable(Table table) {

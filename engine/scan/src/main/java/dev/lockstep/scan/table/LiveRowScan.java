@@ -170,6 +170,21 @@ public final class LiveRowScan implements Scan {
     rollupListener = listener;
   }
 
+  /** Scans those of the table's data files that have one of {@code entryIds}. All deletes apply. */
+  public static LiveRowScan openEntries(
+      ScanContext context, TableView view, ScanRequest request, Set<Long> entryIds) {
+    List<ScanEntry> entries =
+        view.listMatchingEntries(request.filter()).stream()
+            .filter(entry -> entryIds.contains(entry.getEntry().id()))
+            .toList();
+    return new LiveRowScan(
+        context,
+        view,
+        request,
+        new IndexNode(List.of(), entries),
+        new AtomicReference<@Nullable Filter>(request.filter()));
+  }
+
   private static IndexNode selectRoot(TableView view, ScanRequest request) {
     List<FileEntry> entries = request.entries();
     return entries == null
@@ -232,6 +247,11 @@ public final class LiveRowScan implements Scan {
             context, rowView, request, new IndexNode(List.of(), rawFiles), uncountedFilter);
     return Optional.of(
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
+  }
+
+  @Override
+  public long estimateFileRowCount() {
+    return estimateRowCount();
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -225,6 +226,21 @@ public final class TableView {
           }
         });
     return byteCount.get();
+  }
+
+  /** Returns the data files that may have rows for {@code filter}, oldest first. It may block. */
+  public List<ScanEntry> listMatchingEntries(Filter filter) {
+    CompiledFilter compiled = compileFilter(filter);
+    List<ScanEntry> entries = new ArrayList<>();
+    visitEntries(
+        subtree -> subtree.getRowCount() > 0 && compiled.mayMatch(subtree),
+        entry -> {
+          if (!entry.getEntry().isDelete() && compiled.mayMatch(entry)) {
+            entries.add(entry);
+          }
+        });
+    entries.sort(Comparator.comparingLong(entry -> entry.getEntry().sequence()));
+    return entries;
   }
 
   /** Reads the whole index. */

@@ -20,6 +20,7 @@ import dev.lockstep.iceberg.IcebergApi;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.postgres.PostgresServer;
 import dev.lockstep.postgres.SyntheticSessions;
+import dev.lockstep.query.QueryConfig;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
@@ -160,6 +161,12 @@ public final class NodeCommand implements Callable<Integer> {
   private long compactedFileBytes = DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES;
 
   @Option(
+      names = "--fragment-rows",
+      description =
+          "The rows per query thread for which an aggregation uses a further node. Default: 1000000.")
+  private long fragmentRowsPerCore = QueryConfig.FRAGMENT_ROWS_PER_CORE;
+
+  @Option(
       names = "--disable",
       split = ",",
       description = "Optimizations to turn off, to measure them: ${COMPLETION-CANDIDATES}.")
@@ -232,7 +239,8 @@ public final class NodeCommand implements Callable<Integer> {
         retention,
         importPrefixes,
         new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
-        new NodeConfig.Tuning(disabledOptimizations, slowQueryThreshold, compactedFileBytes),
+        new NodeConfig.Tuning(
+            disabledOptimizations, slowQueryThreshold, compactedFileBytes, fragmentRowsPerCore),
         confirmedTime);
   }
 }

@@ -98,6 +98,7 @@ public final class JsonResultWriter {
     json.writeNumberField("cache_hit_count", stats.cacheHitCount());
     json.writeNumberField("cache_miss_count", stats.cacheMissCount());
     json.writeNumberField("fetched_bytes", stats.fetchedBytes());
+    json.writeNumberField("node_count", stats.nodeCount());
     json.writeObjectFieldStart("timing_ms");
     writeMillis("parse", stats.timings().parse());
     writeMillis("plan", stats.timings().plan());

@@ -72,6 +72,18 @@ public final class ComponentMetrics {
         () -> engine.getMetrics().fallbackCount());
     metrics.addCounter(
         "executor.plans", "Misses of the plan cache", () -> engine.getMetrics().planCount());
+    metrics.addCounter(
+        "fragments",
+        "Parts of statements that were sent to other nodes",
+        engine.getFragmentMetrics()::getCallCount);
+    metrics.addCounter(
+        "failed_fragments",
+        "Fragments that were repeated after a failure",
+        engine.getFragmentMetrics()::getFailureCount);
+    metrics.addCounter(
+        "hedged_fragments",
+        "Late fragments that were also sent to a second node",
+        engine.getFragmentMetrics()::getHedgeCount);
     metrics.addCounter("scans", "Table scans", () -> engine.getMetrics().scanCount());
     metrics.addCounter(
         "cold_scans",

@@ -1,6 +1,7 @@
 package dev.lockstep.server.query;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.cluster.rpc.ResponseSink;
@@ -73,6 +74,10 @@ public final class ForwardedQueryHandler {
             new Cancellation());
     sink.addCancelListener(caller.cancellation()::cancel);
     QueryRequest request = ForwardedQueries.decodeRequest(query);
+    if (query.hasFragment()) {
+      streamFragment(query, caller, request, sink);
+      return;
+    }
     if (query.getMayBeFatal()) {
       executor.checkRepeatable(request);
     }
@@ -105,6 +110,30 @@ public final class ForwardedQueryHandler {
       output.sendBatch(/* isLast= */ true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void streamFragment(
+      ForwardedQuery query, Caller caller, QueryRequest request, ResponseSink<ResultBatch> sink) {
+    try (var _ = admission.admitRequest(caller.principal());
+        var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId())) {
+      ByteString answer =
+          RemoteFragments.encodeResult(
+                  executor.computeFragment(
+                      caller, request, RemoteFragments.decodeRequest(request, query.getFragment())))
+              .toByteString();
+
+      int start = 0;
+      do {
+        int end = Math.min(answer.size(), start + MAX_BATCH_BYTES);
+        sink.sendResponse(
+            ResultBatch.newBuilder()
+                .setContent(answer.substring(start, end))
+                .setIsLast(end == answer.size())
+                .build(),
+            end == answer.size());
+        start = end;
+      } while (start < answer.size());
     }
   }
 

@@ -998,6 +998,7 @@ components:
                   cache_hit_count: {type: integer}
                   cache_miss_count: {type: integer}
                   fetched_bytes: {type: integer}
+                  node_count: {type: integer}
                   timing_ms:
                     type: object
                     additionalProperties: false

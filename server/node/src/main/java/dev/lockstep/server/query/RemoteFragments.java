@@ -1,0 +1,188 @@
+package dev.lockstep.server.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.lockstep.cluster.membership.ClusterView;
+import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.Member;
+import dev.lockstep.cluster.routing.QueryRouter;
+import dev.lockstep.cluster.rpc.ResponseStream;
+import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.executor.operator.fragment.FragmentRunner;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.query.fragment.FragmentCluster;
+import dev.lockstep.query.fragment.FragmentRequest;
+import dev.lockstep.query.fragment.FragmentResult;
+import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.proto.ForwardedFragment;
+import dev.lockstep.server.proto.ForwardedQuery;
+import dev.lockstep.server.proto.FragmentAnswer;
+import dev.lockstep.server.proto.ResultBatch;
+import dev.lockstep.server.proto.ResultFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the fragments of a page's statements to other nodes, as forwarded pages of their own. */
+public final class RemoteFragments {
+  private final String ownName;
+  private final Supplier<ClusterView> view;
+  private final RpcClient rpcClient;
+
+  public RemoteFragments(String ownName, Supplier<ClusterView> view, RpcClient rpcClient) {
+    this.ownName = ownName;
+    this.view = view;
+    this.rpcClient = rpcClient;
+  }
+
+  /**
+   * Returns the cluster for the statements of {@code request}.
+   *
+   * @param snapshot a version whose lease this node holds, or null if it is not confirmed yet
+   */
+  FragmentCluster openCluster(
+      Principal principal, QueryRequest request, @Nullable Snapshot snapshot) {
+    return new FragmentCluster() {
+      private final Supplier<Map<String, Member>> membersByName =
+          Suppliers.memoize(RemoteFragments.this::findWorkers);
+
+      @Override
+      public String getOwnName() {
+        return ownName;
+      }
+
+      @Override
+      public List<String> listNodes() {
+        return List.copyOf(membersByName.get().keySet());
+      }
+
+      @Override
+      public boolean isResponsive(String node) {
+        return rpcClient.isResponsive(getAddress(node));
+      }
+
+      @Override
+      public boolean hasConfirmedVersion() {
+        return snapshot != null;
+      }
+
+      @Override
+      public Call startCall(String node, FragmentRequest fragment, Semaphore events) {
+        ForwardedQuery query = encodeQuery(principal, request, requireNonNull(snapshot), fragment);
+        return new RemoteCall(
+            rpcClient.openStream(
+                getAddress(node), ForwardedQueryHandler.STREAM_PAGE, query, events));
+      }
+
+      private String getAddress(String node) {
+        return requireNonNull(membersByName.get().get(node)).rpcAddress();
+      }
+    };
+  }
+
+  private Map<String, Member> findWorkers() {
+    ClusterView current = view.get();
+    return current.getMembers().stream()
+        .filter(member -> member.duties().contains(Duty.QUERY) && !current.isStandby(member))
+        .collect(toMap(Member::name, member -> member));
+  }
+
+  private static ForwardedQuery encodeQuery(
+      Principal principal, QueryRequest page, Snapshot snapshot, FragmentRequest fragment) {
+    QueryRequest request =
+        new QueryRequest(
+            List.of(SqlStatement.of(fragment.sql(), List.of())),
+            new ReadSource.Leased(snapshot.getVersion(), snapshot.getRootRef(), null),
+            ResultFormat.ROWS,
+            page.defaultDataset(),
+            page.timeout(),
+            ExpectedSchemas.NONE,
+            fragment.now());
+    return ForwardedQueries.encodeQuery(principal, request).toBuilder()
+        .setFragment(
+            ForwardedFragment.newBuilder()
+                .addAllParameters(fragment.parameters())
+                .setPlanFingerprint(fragment.planFingerprint())
+                .setNodeIndex(fragment.task().nodeIndex())
+                .setTableIndex(fragment.task().tableIndex())
+                .setMaxResultBytes(fragment.task().maxResultBytes())
+                .addAllEntryIds(fragment.entryIds()))
+        .build();
+  }
+
+  static FragmentRequest decodeRequest(QueryRequest request, ForwardedFragment fragment) {
+    return new FragmentRequest(
+        request.statements().getFirst().sql(),
+        fragment.getParametersList(),
+        requireNonNull(request.now()),
+        fragment.getPlanFingerprint(),
+        new FragmentRunner.Task(
+            fragment.getNodeIndex(), fragment.getTableIndex(), fragment.getMaxResultBytes()),
+        fragment.getEntryIdsList());
+  }
+
+  static FragmentAnswer encodeResult(FragmentResult result) {
+    return FragmentAnswer.newBuilder()
+        .setGroups(result.groups())
+        .setRefusal(Strings.nullToEmpty(result.refusal()))
+        .setCpuNanos(result.cpuTime().toNanos())
+        .setCacheHitCount(result.cacheHitCount())
+        .setCacheMissCount(result.cacheMissCount())
+        .setFetchedBytes(result.fetchedBytes())
+        .build();
+  }
+
+  private static FragmentResult decodeResult(ByteString bytes) {
+    try {
+      FragmentAnswer answer = FragmentAnswer.parseFrom(bytes);
+      return new FragmentResult(
+          answer.getGroups(),
+          Strings.emptyToNull(answer.getRefusal()),
+          Duration.ofNanos(answer.getCpuNanos()),
+          answer.getCacheHitCount(),
+          answer.getCacheMissCount(),
+          answer.getFetchedBytes());
+    } catch (InvalidProtocolBufferException e) {
+      throw new LockstepException(ErrorCode.INTERNAL, "malformed answer to a fragment", e);
+    }
+  }
+
+  private static final class RemoteCall implements FragmentCluster.Call {
+    private final ResponseStream<ResultBatch> stream;
+    private ByteString content = ByteString.EMPTY;
+
+    RemoteCall(ResponseStream<ResultBatch> stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public @Nullable FragmentResult pollResult() {
+      for (ResultBatch batch = stream.pollResponse();
+          batch != null;
+          batch = stream.pollResponse()) {
+        content = content.concat(batch.getContent());
+        if (batch.getIsLast()) {
+          return decodeResult(content);
+        }
+      }
+      stream.checkResponsive(QueryRouter.FAILURE_TIMEOUT);
+      return null;
+    }
+
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+}
