@@ -52,6 +52,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [ingest-cost](ingest-cost.md): The CPU time and allocation of a commit
 - [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
+- [row-cost](row-cost.md): The CPU time of a row, from the socket to the sealed file
 - [bulk-transfer](bulk-transfer.md): Large loads and results
 - [imports](imports.md): Validating and converting imported Parquet files
 - [nested-input](nested-input.md): Loading structs, lists, maps and unknown columns
@@ -148,6 +149,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table
 - [compaction-cost](compaction-cost.md): The CPU time of compaction
+- [wide-tables](wide-tables.md): File sizes and bounds of wide, sparse tables
 - [compaction-output-growth](compaction-output-growth.md): Why compaction's output grew in the soak
 - [checkpoint-erasure](checkpoint-erasure.md): Erasing dead metadata without copying the live metadata
 - [cleanup](cleanup.md): Deleting garbage safely under pauses and clock jumps

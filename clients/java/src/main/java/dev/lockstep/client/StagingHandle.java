@@ -107,18 +107,21 @@ public final class StagingHandle implements Serializable {
       TableSchema tableSchema = getSchema();
       FutureLimit limit = FutureLimit.find(tableSchema, Instant.now()).orElse(null);
       AtomicLong skippedRowCount = new AtomicLong();
+      // A node cannot compute the digest of an earlier release, as it does for its own input.
       List<StagedFile> files =
-          rows.readWithFingerprint(
-              source -> {
-                if (limit == null) {
-                  return stager.stageRows(tableSchema, source);
-                }
-                FutureRowFilter filter = new FutureRowFilter(source, limit);
-                List<StagedFile> kept = stager.stageRows(tableSchema, filter);
-                skippedRowCount.set(filter.getSkippedRowCount());
-                return kept;
-              },
-              hasher);
+          rows.findFormat3Source()
+              .orElse(rows)
+              .readWithFingerprint(
+                  source -> {
+                    if (limit == null) {
+                      return stager.stageRows(tableSchema, source);
+                    }
+                    FutureRowFilter filter = new FutureRowFilter(source, limit);
+                    List<StagedFile> kept = stager.stageRows(tableSchema, filter);
+                    skippedRowCount.set(filter.getSkippedRowCount());
+                    return kept;
+                  },
+                  hasher);
       // Under a limit, a retry can keep more rows than the first attempt did.
       String contentDigest =
           (limit == null ? StagedRows.countRows(files) : -1) + ":" + hasher.hash();
