@@ -12,6 +12,8 @@ The files stay outside the project. A file ends at its first refused change, suc
 With the tests of `cab8beba775`, 8,344 commits after 2.0.1, the first run had 15,401 equal queries, 387 different ones, 74 with `INTERNAL` and 1,761 refusals. 1,194 files ended early.
 Most refusals are deliberate, such as file readers and internal functions, or are features that 2.0.1 lacks.
 
+A second run, after the fixes below, had 15,292 equal queries and 320 different ones. Its only new differences came from tests with several connections, which the script now skips.
+
 ## Differences
 
 A model read the first two differences of each file.
