@@ -38,6 +38,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [conflict-index](conflict-index.md): Checking old bases through a stored index
 - [idempotency](idempotency.md): Storing outcomes atomically with their commits
 - [outcome-filters](outcome-filters.md): Key lookups after a day of commits
+- [silent-nodes](silent-nodes.md): Clients that leave a frozen node, without adding to an overload
 - [version-times](version-times.md): Repeatable reads by time
 
 ## Failover and recovery

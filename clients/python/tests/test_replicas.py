@@ -1,5 +1,6 @@
 """Tests of connection reuse and routing, against fake nodes that advertise one replica."""
 
+import contextlib
 import pickle
 import socket
 import ssl
@@ -8,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from shutil import which
@@ -26,6 +28,9 @@ class FakeNode(ThreadingHTTPServer):
         self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
         self.advertised_url = self.url
         self.is_frozen = False
+        self.refusal_count = 0
+        self.probes = threading.Semaphore(0)
+        self.resumption = threading.Event()
         self.token_count = 0
         self.query_connections: set[socket.socket] = set()
         self.protocol_version: str | None = None
@@ -44,11 +49,21 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.server.token_count += "Authorization" in self.headers
         self.server.protocol_version = self.headers["Lockstep-Protocol"]
-        if self.server.is_frozen:
+        if self.path == "/health":
+            self.server.probes.release()
+        elif self.server.refusal_count > 0:
+            self.server.refusal_count -= 1
+            self.send_error(503)
             return
+        if self.server.is_frozen:
+            self.server.resumption.wait()
         sink = pa.BufferOutputStream()
         pa.ipc.new_stream(sink, pa.schema([])).close()
         body = bytes(sink.getvalue())
+        with contextlib.suppress(OSError):  # The client may have left a frozen node.
+            self.send_body(body)
+
+    def send_body(self, body: bytes) -> None:
         self.send_response_only(200)
         self.send_header("Lockstep-Version", str(self.server.server_port))
         self.send_header("Lockstep-Preferred-Nodes", self.server.advertised_url)
@@ -71,6 +86,7 @@ def start_node() -> Iterator[NodeFactory]:
 
     yield start_fake_node
     for node in nodes:
+        node.resumption.set()
         node.shutdown()
         node.server_close()
 
@@ -130,6 +146,45 @@ def test_uses_verified_replica_until_it_freezes(start_node: NodeFactory, tmp_pat
 
     assert [query_port(client), query_port(client)] == [entry.server_port] * 2
     assert replica.token_count == 2
+
+
+def test_leaves_a_frozen_node_until_it_answers_again(start_node: NodeFactory) -> None:
+    nodes = {node.server_port: node for node in (start_node(None), start_node(None))}
+    client = lockstep.Client([node.url for node in nodes.values()], "token", request_timeout_s=3600)
+    frozen = nodes.pop(client.query("SELECT 1").version)
+    [other] = nodes.values()
+
+    frozen.is_frozen = True
+    assert client.query("SELECT 1").version == other.server_port
+
+    # Each refusal moves on to the next node, which is not the frozen one.
+    other.refusal_count = 1
+    assert client.query("SELECT 1").version == other.server_port
+    assert frozen.token_count == 2
+
+    frozen.resumption.set()
+    deadline = time.monotonic() + 60
+    while client.query("SELECT 1").version != frozen.server_port:
+        other.refusal_count = 1
+        assert time.monotonic() < deadline
+
+
+def test_keeps_a_request_while_no_other_node_answers(start_node: NodeFactory) -> None:
+    nodes = {node.server_port: node for node in (start_node(None), start_node(None))}
+    client = lockstep.Client([node.url for node in nodes.values()], "token", request_timeout_s=3600)
+    current = nodes.pop(client.query("SELECT 1").version)
+    [other] = nodes.values()
+    current.is_frozen = other.is_frozen = True
+
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(client.query, "SELECT 1")
+        # The second check of the other node follows the timeout of the first.
+        has_checks = all(other.probes.acquire(timeout=60) for _ in range(2))
+        current.resumption.set()
+
+        assert has_checks
+        assert result.result().version == current.server_port
+    assert other.token_count == 0
 
 
 @pytest.mark.parametrize(

@@ -11,11 +11,13 @@ from dataclasses import dataclass
 from typing import Any
 
 from lockstep.errors import ConflictError, LockstepError
-from lockstep.nodes import Node, ReplicaDirectory
+from lockstep.nodes import Node, ReplicaDirectory, SilentNodeError
 
 _PROTOCOL_VERSION = "1"
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
+# A request that silences each node that it reaches must finish in the end.
+_MAX_ABANDONED_ATTEMPTS = 2
 # 502 and 504 come from a load balancer in front of the nodes.
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
 
@@ -102,7 +104,7 @@ class Transport:
         self._token = token
         self._request_timeout_s = request_timeout_s
         self._retry_timeout_s = retry_timeout_s
-        self._replicas = ReplicaDirectory({node.url for node in self._nodes}, ssl_context)
+        self._replicas = ReplicaDirectory({node.url: node for node in self._nodes}, ssl_context)
         self._node_index = random.randrange(len(self._nodes))
 
     def send_request(
@@ -135,15 +137,19 @@ class Transport:
         if response := self._try_replica(request):
             return response
         refused_urls: set[str] = set()
+        abandoned_count = 0
         for retry_count in itertools.count():
-            node_index = self._node_index
+            node_index = self._select_node_index()
             node = self._nodes[node_index]
-            result = self._try_node(node, request)
+            result = self._try_node(node, request, abandoned_count < _MAX_ABANDONED_ATTEMPTS)
             if isinstance(result, Response):
                 return result
             failure = result.error
             delay_s = compute_backoff(retry_count // len(self._nodes)) + result.retry_after_s
             self._node_index = (node_index + 1) % len(self._nodes)
+            if isinstance(failure, SilentNodeError):
+                abandoned_count += 1
+                self._node_index = self._nodes.index(failure.alternative)
             has_tried_all_nodes = retry_count + 1 >= len(self._nodes)
             if isinstance(failure, ssl.SSLCertVerificationError):
                 refused_urls.add(node.url)
@@ -158,20 +164,28 @@ class Transport:
             f"last failure from {node.address.netloc}: {failure}",
         ) from failure
 
+    def _select_node_index(self) -> int:
+        """Returns the current node, or the next one that is not silent if there is any."""
+        start, count = self._node_index, len(self._nodes)
+        indexes = ((start + offset) % count for offset in range(count))
+        return next((index for index in indexes if not self._nodes[index].is_silent()), start)
+
     def _try_replica(self, request: _Request) -> Response | None:
         replica = self._replicas.find_replica(request.dataset) if request.dataset else None
         if replica is None:
             return None
-        replica.watch_requests()
-        result = self._try_node(replica, request)
+        result = self._try_node(replica, request, may_abandon=True)
         if isinstance(result, Response):
             return result
         if not isinstance(result.error, LockstepError):
-            replica.record_failure()
+            replica.record_replica_failure()
         time.sleep(result.retry_after_s)
         return None
 
-    def _try_node(self, node: Node, request: _Request) -> Response | _RetryableFailure:
+    def _try_node(
+        self, node: Node, request: _Request, may_abandon: bool
+    ) -> Response | _RetryableFailure:
+        alternatives = [other for other in self._nodes if may_abandon and other is not node]
         try:
             with node.open_response(
                 request.method,
@@ -180,6 +194,7 @@ class Transport:
                 request.headers,
                 self._request_timeout_s,
                 request.attempts.record_send,
+                alternatives,
             ) as reply:
                 status = reply.status
                 body: Any = (request.read_body if status < 300 else _read_error_body)(reply)

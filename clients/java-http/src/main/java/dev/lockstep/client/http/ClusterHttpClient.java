@@ -33,8 +33,12 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -52,6 +56,11 @@ public final class ClusterHttpClient implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final int FIRST_JAVA_WITH_SHUTDOWN = 21;
+
+  /** A request that silences each node that it reaches must finish in the end. */
+  private static final int MAX_ABANDONED_ATTEMPTS = 2;
+
+  private static final int MAX_PROBED_ALTERNATIVES = 4;
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final ObjectMapper MAPPER = createJsonMapper();
 
@@ -65,11 +74,11 @@ public final class ClusterHttpClient implements AutoCloseable {
       Set.of(ErrorCode.CONFLICT, ErrorCode.IDEMPOTENCY_KEY_REUSED, ErrorCode.ATTEMPT_DISCARDED);
 
   /**
-   * Bounds a request. Every node is tried once, whatever the limits.
+   * Bounds a request. It gets one attempt for each node, whatever the limits.
    *
    * @param requestTimeout how long one node may take to answer
-   * @param healthTimeout how long that node may leave health checks unanswered, or null for no
-   *     checks
+   * @param healthTimeout how long that node may leave health checks unanswered, or null to leave a
+   *     silent node only for one that answers
    */
   public record RetryPolicy(
       Duration requestTimeout,
@@ -84,6 +93,7 @@ public final class ClusterHttpClient implements AutoCloseable {
   private final MonotonicClock clock;
   private final RandomGenerator random;
   private final ReplicaDirectory replicas;
+  private final SilentNodes silentNodes;
   private final AtomicInteger nodeIndex = new AtomicInteger();
   private volatile boolean closed;
 
@@ -109,6 +119,7 @@ public final class ClusterHttpClient implements AutoCloseable {
       builder.sslContext(PemFiles.createClientSslContext(trustedCertificate));
     }
     this.http = builder.build();
+    this.silentNodes = new SilentNodes(http, clock);
     this.replicas = new ReplicaDirectory(http, this.urls, clock);
   }
 
@@ -134,6 +145,26 @@ public final class ClusterHttpClient implements AutoCloseable {
     return response != null ? response : call.sendWithRetries();
   }
 
+  /** Returns the current node, or the next one that is not silent if there is any. */
+  private int selectNodeIndex() {
+    int start = nodeIndex.get();
+    for (int offset = 0; offset < urls.size(); offset++) {
+      int index = (start + offset) % urls.size();
+      if (!silentNodes.isSilent(urls.get(index))) {
+        nodeIndex.compareAndSet(start, index);
+        return index;
+      }
+    }
+    return start;
+  }
+
+  private List<String> sampleAlternatives(String url) {
+    List<String> others = new ArrayList<>(urls);
+    others.removeIf(url::equals);
+    Collections.shuffle(others, ThreadLocalRandom.current());
+    return others.subList(0, Math.min(others.size(), MAX_PROBED_ALTERNATIVES));
+  }
+
   /** The attempts of one request. */
   private final class Call {
     private final HttpRequest.Builder request;
@@ -145,6 +176,7 @@ public final class ClusterHttpClient implements AutoCloseable {
     private @Nullable Exception failure;
     private Duration retryAfter = Duration.ZERO;
     private boolean mayHaveTakenEffect;
+    private int abandonedCount;
 
     Call(
         HttpRequest.Builder request,
@@ -162,7 +194,7 @@ public final class ClusterHttpClient implements AutoCloseable {
     /** No balancer watches this connection, so the client checks the replica's health itself. */
     @Nullable HttpResponse<InputStream> tryReplica() {
       String replica = dataset == null ? null : replicas.findReplica(dataset).orElse(null);
-      if (replica == null) {
+      if (replica == null || silentNodes.isSilent(replica)) {
         return null;
       }
       HttpResponse<InputStream> response = tryNode(replica, ReplicaDirectory.HEALTH_TIMEOUT);
@@ -177,12 +209,16 @@ public final class ClusterHttpClient implements AutoCloseable {
     HttpResponse<InputStream> sendWithRetries() {
       int unresponsiveCount = 0;
       for (int attemptCount = 1; ; attemptCount++) {
-        int index = nodeIndex.get();
+        int index = selectNodeIndex();
         HttpResponse<InputStream> response = tryNode(urls.get(index), policy.healthTimeout);
         if (response != null) {
           return response;
         }
-        nodeIndex.compareAndSet(index, (index + 1) % urls.size());
+        nodeIndex.compareAndSet(
+            index,
+            failure instanceof SilentNodes.SilentNodeException silence
+                ? urls.indexOf(silence.getAlternative())
+                : (index + 1) % urls.size());
         boolean isUnresponsive = failure instanceof NodeWatchdog.UnresponsiveNodeException;
         unresponsiveCount += isUnresponsive ? 1 : 0;
         Duration delay =
@@ -225,7 +261,7 @@ public final class ClusterHttpClient implements AutoCloseable {
       try {
         HttpResponse<InputStream> response =
             healthTimeout == null
-                ? NodeWatchdog.awaitResponse(http.sendAsync(built, handler), policy.requestTimeout)
+                ? NodeWatchdog.awaitResponse(startRequest(url, built), policy.requestTimeout)
                 : new NodeWatchdog(http, built, healthTimeout)
                     .sendRequest(handler, policy.requestTimeout);
         if (response.statusCode() < HttpURLConnection.HTTP_MULT_CHOICE) {
@@ -250,12 +286,25 @@ public final class ClusterHttpClient implements AutoCloseable {
           throw createInterruptError(e);
         }
         failure = e;
+        abandonedCount += e instanceof SilentNodes.SilentNodeException ? 1 : 0;
+        if (e instanceof HttpConnectTimeoutException
+            || e instanceof NodeWatchdog.UnresponsiveNodeException) {
+          silentNodes.addNode(url);
+        }
         mayHaveTakenEffect |=
             !(e instanceof ConnectException
                 || e instanceof HttpConnectTimeoutException
                 || e instanceof SSLHandshakeException);
       }
       return null;
+    }
+
+    private CompletableFuture<HttpResponse<InputStream>> startRequest(
+        String url, HttpRequest built) {
+      CompletableFuture<HttpResponse<InputStream>> response = http.sendAsync(built, handler);
+      return urls.size() > 1 && abandonedCount < MAX_ABANDONED_ATTEMPTS
+          ? silentNodes.watchResponse(url, response, () -> sampleAlternatives(url))
+          : response;
     }
 
     private LockstepException translateFinalError(LockstepException error) {

@@ -10,6 +10,7 @@ import dev.lockstep.common.Backoff;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -20,6 +21,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +83,40 @@ class ClusterHttpClientTest {
       assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
       assertThat(sendQuery(client, "fleet")).isEqualTo("entry");
       assertThat(replica.tokenCount).hasValue(requestCount + 1);
+    }
+  }
+
+  @Test
+  void leavesAFrozenNodeUntilItAnswersAgain() throws IOException {
+    try (ClusterHttpClient client = createClient(entry, replica)) {
+      entry.isFrozen = true;
+      assertThat(sendCommit(client)).isEqualTo("replica");
+
+      // Each refusal moves on to the next node, which is not the frozen one.
+      replica.refusalCount.set(1);
+      assertThat(sendCommit(client)).isEqualTo("replica");
+      assertThat(entry.tokenCount).hasValue(1);
+
+      entry.isFrozen = false;
+      do {
+        replica.refusalCount.set(1);
+      } while (!sendCommit(client).equals("entry"));
+    }
+  }
+
+  @Test
+  void keepsARequestWhileNoOtherNodeAnswers() throws IOException {
+    try (ClusterHttpClient client = createClient(entry, replica)) {
+      replica.isFrozen = true;
+      entry.isFrozen = true;
+      CompletableFuture<String> name = CompletableFuture.supplyAsync(() -> sendCommit(client));
+
+      // The second check of the other node follows the timeout of the first.
+      replica.probes.acquireUninterruptibly(2);
+      entry.sendName(entry.heldRequest.join());
+
+      assertThat(name.join()).isEqualTo("entry");
+      assertThat(replica.tokenCount).hasValue(0);
     }
   }
 
@@ -163,10 +200,25 @@ class ClusterHttpClientTest {
     }
   }
 
+  private static String sendCommit(ClusterHttpClient client) {
+    try (InputStream body =
+        client
+            .sendRequest(
+                HttpRequest.newBuilder(), "/v1/commits", "", BodyHandlers.ofInputStream(), POLICY)
+            .body()) {
+      return new String(body.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private final class FakeNode implements AutoCloseable {
     private final String name;
     private final HttpServer server;
     private final AtomicInteger tokenCount = new AtomicInteger();
+    private final AtomicInteger refusalCount = new AtomicInteger();
+    private final Semaphore probes = new Semaphore(0);
+    private final CompletableFuture<HttpExchange> heldRequest = new CompletableFuture<>();
     private volatile boolean isFrozen;
     private volatile String protocolVersion = "";
 
@@ -184,12 +236,23 @@ class ClusterHttpClientTest {
     private void answerRequest(HttpExchange exchange) throws IOException {
       tokenCount.addAndGet(exchange.getRequestHeaders().containsKey("Authorization") ? 1 : 0);
       protocolVersion = String.valueOf(exchange.getRequestHeaders().getFirst("Lockstep-Protocol"));
-      if (!isFrozen) {
-        try (exchange) {
-          exchange.getResponseHeaders().add("Lockstep-Preferred-Nodes", replica.getUrl());
-          exchange.sendResponseHeaders(200, name.length());
-          exchange.getResponseBody().write(name.getBytes(UTF_8));
-        }
+      boolean isProbe = exchange.getRequestURI().getPath().equals("/health");
+      probes.release(isProbe ? 1 : 0);
+      if (isFrozen) {
+        heldRequest.complete(exchange);
+      } else if (!isProbe && refusalCount.getAndDecrement() > 0) {
+        exchange.sendResponseHeaders(503, -1);
+        exchange.close();
+      } else {
+        sendName(exchange);
+      }
+    }
+
+    private void sendName(HttpExchange exchange) throws IOException {
+      try (exchange) {
+        exchange.getResponseHeaders().add("Lockstep-Preferred-Nodes", replica.getUrl());
+        exchange.sendResponseHeaders(200, name.length());
+        exchange.getResponseBody().write(name.getBytes(UTF_8));
       }
     }
 
