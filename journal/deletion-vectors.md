@@ -67,9 +67,13 @@ One run each, with one node on 4 cores, the store profile `s3`, and a load avera
 - **A stale memo gave a view wrong totals,** before the writer was released. Compaction aggregates a file in a view without entries, under entry id 0. On a keyed table that scan stored a memo of the deleted rows,
   which the next aggregation of the same file, with a newer vector, took for current. `DeletionVectorModelTest` found it with its first seed. Such a view now stores no memo.
 - The first filter of irrelevant deletes also dropped those on whole groups. Their effect is cached for all statements, so one tenant's statement would have hidden a delete from another's. They now always apply.
-- With 8 KiB files, seven histories of the differential test produced one vector: their tables have a few dozen rows, and a delete mostly empties a file. A history with a large table and 256 KiB files produces about 15.
+- With 8 KiB files, seven histories of the differential test produced one vector: their tables have a few dozen rows, and a delete mostly empties a file. With 256 KiB files, histories with a large table produced 15, 0 and 0, so `--vectors` appends deletes and waits for their vectors.
 
 ## Tests
 
 `DeletionVectorModelTest` (unkeyed, keyed and `LATEST BY` tables, with views, a policy, added columns, transactions, clones, restores, diffs, old versions, both executors and steps from old snapshots), `RandomScanTest`, the simulation and
 the differential test all assert that they produced vectors; `chaos` prints their number. `DeletionVectorTest` checks that an erased value has left the store by its deadline.
+
+A planted bug, which kept the first vector of a segment cached for all later entries, failed 7 of 7 histories of `RandomScanTest`, 3 of 3 of the model test, and the differential test.
+The simulation has its own, which deletes the pack of a live vector. `chaos` ran once with `compacted-file-size=64KiB`, on an overloaded machine: no violation, but most commits failed and it counted only one vector.
+It has not run with a planted bug, and its default file size gives it few vectors or none.

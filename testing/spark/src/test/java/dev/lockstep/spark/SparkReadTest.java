@@ -51,7 +51,9 @@ final class SparkReadTest extends SparkTestBase {
     long version = commitSql("DELETE FROM %s WHERE id %% 1000 = 7".formatted(table));
     useWarehouse(version);
 
-    assertThat(queryStrings("SELECT sum(record_count) FROM %s.delete_files".formatted(table), 0))
+    assertThat(
+            queryStrings(
+                "SELECT string(sum(record_count)) FROM %s.delete_files".formatted(table), 0))
         .containsExactly("200");
     assertSameRows(version, "SELECT count(*) FROM " + table);
     assertSameRows(version, "SELECT sum(id), max(note) FROM %s WHERE id > 150000".formatted(table));
