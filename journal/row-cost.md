@@ -59,7 +59,7 @@ Two mistakes were found by an independent test before any release:
 ### Exact buffers, in memory
 
 A part above 1 MiB went to the disk, then through the pipeline for bulk loads, whose buffers hold 122,880 rows, and then to a scratch file that was read three times.
-Up to 8 MiB now stay in memory, are copied in blocks into buffers of their size, and are uploaded from an array. The benchmark below isolates all but the first step.
+Up to 8 MiB now stay in memory, are copied in blocks into buffers of their size, and are uploaded from an array. These steps were not measured apart.
 
 ### One sort for commits and merges
 
@@ -69,6 +69,7 @@ In the large minor merges of the profiles above, sorting fell from 57 to 41 ns a
 
 Under `telemetry`, whose tables declare no order, the seal still spent 187 ns on gathering: each value of a sorted row group was a cache miss. Commits of 2,048 rows or more
 are therefore sorted at ingest, by the clustering, the primary key, or the column that queries or a row policy look up.
+That adds 95 ns to the commit. In the seal, gathering fell from 187 to 24 ns, sorting from 52 to 28, and zstd from 133 to 107; a staged row shrank from 33.6 to 29.5 bytes. Each figure is from one profile.
 
 ### Encodings
 
@@ -93,11 +94,42 @@ One reader finds the fields of regular records in bytes, and parses common value
 
 ## Results
 
-A node took three Arrow commits of 40,000 rows a second for 65 s, and then 40 s that were measured. In the first run it needed 3.2 µs a row, against 4.7 for `b2c60c28`.
+Each system took three Arrow commits of 40,000 rows a second for 65 s, and then for 40 s that were measured. Every table's totals were checked. The machine's load average varied from 110 to 170,
+so the three ran at the same time on four cores, instead of alternately. ClickHouse is 26.7.2 as chDB 3.4.0, on a local disk without fsync.
+
+| Per row, in three rounds | `b2c60c28` | `cdc4245c` | ClickHouse |
+|---|--:|--:|--:|
+| CPU time of the node, µs | 4.72, 5.22, 4.87 | **3.18, 3.39, 2.92** | 5.80, 6.80, 6.81 |
+| The same without the JIT | 3.97, 4.40, 4.12 | 2.41, 2.55, 2.21 | |
+| Its store and catalog, µs | 1.01, 1.18, 1.19 | 1.07, 1.13, 1.01 | |
+| Allocation, KB | 2.7, 2.3, 2.8 | 1.3, 1.5, 1.2 | |
+| Bytes that merges wrote | 35, 41, 45 | 26, 26, 22 | |
+| Files of events at the end | 15, 9, 29 | 55, 52, 52 | 6, 5, 9 |
+
+**The target of 2.6 µs is missed**, and the cost is six times the limit. The new build also [seals in one step](seal-steps.md), which merges less and leaves more commits waiting, so not all of the gain is from these changes.
+
+`StagingBenchmark` parses, fingerprints and stages one input. Cells are the median of three runs in ns a row, before and after. The builds ran at different load averages of 80 to 200, so ratios below 1.3 are noise.
+
+| Rows | Arrow | Parquet | CSV | NDJSON | JSON, after |
+|--:|--:|--:|--:|--:|--:|
+| 1,000 | 2,280; 860 | 710; 640 | 2,620; 740 | 980; 840 | 900 |
+| 36,000 | 1,490; 450 | 460; 290 | 2,710; 550 | 1,150; 930 | 920 |
+| 300,000 | 1,270; 480 | 380; 330 | 2,710; 620 | 1,020; 950 | 1,060 |
+
+Arrow's decimals were still hashed as text then. Its runs of 40 rows had not left the JIT, and varied from 260 to 1,900 µs an input in both builds; the text formats took about 50.
+
+| On a running node, µs a row in the last two of three rounds | Before | After |
+|---|--:|--:|
+| `COPY` of 36,000 CSV rows: the node without its JIT | 9.6, 11.6 | 2.8, 4.9 |
+| The same with 100 rows | 242, 208 | 227, 205 |
+| The Java client stages 36,000 rows of an Arrow file: the client | 1.8, 1.9 | 0.9, 0.9 |
+| The same from Parquet | 1.2, 1.0 | 1.0, 1.0 |
+
+The Kafka sink was not measured.
 
 ## What remains
 
-- Most of a row's cost is no longer in the row: the JIT, the collector, the store's client and the fixed cost of 20 tables.
+- More than half of a row's cost is no longer in the row: the JIT, the collector, the store's client and the fixed cost of 20 tables.
 - Each Arrow part is parsed twice, for about 110 ns a row under `telemetry`. For parts of 40 rows, JSON is still cheaper than Arrow.
 - JSON rows keep their fingerprint by row, which is a quarter of their cost. The Kafka sink sends JSON rows.
 - Binary `COPY`, and CSV with options or semicolons, are read by row. Inputs above one row group are not sorted.
