@@ -56,6 +56,24 @@ All ran on a shared VM with a load average of 60 to 110 on 32 cores, where a cac
 An append costs about 130 ns per row in commits of 64 rows per tenant, a quarter of it in Parquet. An upsert costs 1,200 to 1,500 ns at 6 rows per tenant, and an overwrite of 32 rows 40 µs.
 The aim was tens of nanoseconds. What stands in the way is cache misses: per tenant, the partition, its directory and `malloc`'s bins; per upsert, the slot, the old run, its key and its end versions.
 
+On a cluster, with one query node on one core and a heap of 1 GiB, G1, the `s3` profile, and no warm-up. Ingest, the store and the generator shared three more cores. Every answer was checked.
+Pairs are p50 / p99 in ms. The generator's own delay had a p99 of 3 to 10 ms, and the compiler took 0.07 to 0.26 cores.
+
+| Load | Variant | Node cores | Queries |
+|---|---|--:|--:|
+| `fleet`, 8 commits/s of 30,000 rows in one dataset, 70 queries/s | `disable=resident_tables` | 0.43 | 6.7 / 79 |
+| | Resident | 0.31 | 4.4 / 46 |
+| `telemetry --scale 0.05`, panels | Resident, with ZGC, in an earlier build | 0.99 | 62 / 11,500 |
+| | Resident | 0.47 | 11.5 / 185 |
+| | Also whole commits for views, and both changes of the scan above | 0.39 | 5.8 / 92 |
+| `fleet`, 100 commits/s of 1,000 rows in one dataset | Resident, first version | 0.20 at 22 queries/s | 2.0 / 34 at 300/s; 3,490/s at most |
+
+- At 30,000 rows per commit, the resident node fetched nothing and wrote 0.07 MB/s, against 1.1 and 1.2 MB/s.
+- Whole commits cut the statements' CPU time from 155 to 81 ms/s, and the filter on files from 61 to 2.
+- Following small commits is far from the aim of 0.04 cores. Of 0.21, applying took 0.073, sweeps 0.014, and the feed's threads and event loops about 0.06. Each commit still arrives in three messages, with the files and metadata of all tables.
+- **The collector is not decided.** From a cold start at the real rate, ZGC logged 144 allocation stalls and needed 80 s to recover, and G1 10 to 20 s. But the builds and the machine's load differed,
+  and [separate machines](one-core-machines.md#third-run-the-collector) gave ZGC the better steady p99. The launcher is unchanged.
+
 ## What failed
 
 - **Prefetching.** Passes of independent loads over 512 upserts moved the misses without overlapping them: 1,360 ns before, and 1,420 after. It was removed, and may be worth another try on bare metal.
@@ -64,8 +82,21 @@ The aim was tens of nanoseconds. What stands in the way is cache misses: per ten
   and 2% of late rows made every run of a window take the filter's slow path.
 - **Overwritten runs were merged** while old versions still needed them, and each delete tested them again. They now have a tier of their own, and are freed whole. Its gain was not measured apart.
 - **A commit's file above 512 KiB was not pushed,** so at the real rate each query after it waited for the store. The limit is now 3 MiB, also for files outside the pack.
+- **The first budget, a third of what the heap leaves,** did not fit in 4 GiB beside DuckDB's limit. Such a machine now has 512 MiB.
+- **A resident scan first reported no files at all.** An exact `file_count` would need the pruning that the scan avoids, so it counts the table's files as pruned.
 
 ## Tests
 
 `RandomResidentTest` compares resident rows with the files under every kind of change, with capacities down to 100 KB, old versions, gaps and paused scans. `RandomScanTest` adds every type, and `ExecutorDifferentialTest` whole statements.
 Each asserts how many scans were resident, as the cluster's differential test does.
+
+`RandomResidentTest` caught each of six planted bugs:
+
+| Bug | Failed cases of 11 |
+|---|--:|
+| Both parts of a union include the floor | 2 |
+| A tie under `LATEST BY` goes to the earlier write | 2 |
+| A merge drops rows that an old version still has | 8 |
+| A scan passes a missing upsert by the bounds of a column outside the key | 2 |
+| A commit stands for its files although compaction has replaced one | 2 |
+| A pass does not retain its runs | The JVM crashed |
