@@ -46,6 +46,7 @@ Bytes read from the store on cold caches, for a table of 214 MB in six daily fil
 | `MERGE` | 36 | 36 |
 
 The 36 MB are all columns of the last day. A table without a key deletes by value, and every row group of that file has some of the last five minutes. Page indexes would narrow that.
-A first run showed 143 MB for the `UPDATE`. 107 of them were maintenance, which began after the table's first delete; waiting for it between the statements separated the two.
+Run straight after the `MERGE`, the `UPDATE` seemed to read 143 MB. 107 of them were maintenance, which turned the `MERGE`'s delete into one deletion vector; waiting for it between the statements separated the two.
+That is three times the affected file, and its cause was not traced.
 
 `DisjointKeysTest` commits 1,000 interleaved keys in six kinds of statement, and checks that a change of a written, a skipped or an absent key still conflicts.

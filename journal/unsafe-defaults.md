@@ -13,6 +13,7 @@ It covered every dataset, on the grounds that policies deny by default. But `ten
 | **Take the only dataset that has policies, or the only dataset; else refuse** | Chosen. The token stores that name, so a later dataset does not widen it. |
 
 One risk remains: if the intended dataset has no policy yet and another has, the token gets the other. The response shows its `read`. Stored tokens keep their `*`.
+A program that creates its tokens before any dataset must now name the dataset.
 
 ## A restore and the TTL
 
