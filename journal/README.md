@@ -65,6 +65,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [query-binding](query-binding.md): Binding SQL to versions
 - [one-resolver](one-resolver.md): One component for names and rights
+- [cached-analysis](cached-analysis.md): One analysis for each shape of statement, and one list of rewrites
+- [fragments](fragments.md): One aggregation on many nodes
 - [java-executor](java-executor.md): Running DuckDB's plans in Java
 - [scalar-expressions](scalar-expressions.md): Matching DuckDB's function results
 - [json-extraction](json-extraction.md): Extracting values from JSON

@@ -39,6 +39,7 @@ A process refuses to start unless exactly one symbol has the name, so a renamed 
 | `-2147483648` is a `BIGINT` | `ExpressionDifferentialTest` | `Literals` follows. |
 | `BETWEEN` of an expression stays one call in the plan | `JsonComparisonTest` | `JsonComparisons` knows that call. |
 | Functions of `TIMESTAMPTZ` are marked as depending on settings | `FunctionsTest` | Those settings are locked. |
+| That literal is no `integer` on the PostgreSQL port either, and `list_contains([], NULL)` is false, which changed the operator `?` | The comparison with PostgreSQL, on new seeds | The translation follows PostgreSQL. |
 | `round(2.675::DOUBLE, 2)` is 2.67, as the stored value is below the midpoint | **No test**; the log of commits | Java follows, and the test's values have such midpoints. |
 | `quantile_disc` with a `DOUBLE` fraction ignores its rounding error | **No test**; the log of commits | Java follows. |
 

@@ -32,3 +32,5 @@ None.
 ## Tests
 
 `CorrelatedGroupingTest.marksTheTotalRow` failed without the fix.
+
+DuckDB 2.0.1 repairs this defect, so `GroupingCalls` was [deleted](../cached-analysis.md#workarounds-that-expire).

@@ -29,3 +29,5 @@ One more binding for a statement that has such a subquery. A correlated one is r
 ## Tests
 
 `CorrelatedGroupingTest.refusesARepeatedTotalRow` failed without the fix. `repeatsTheTotalRowWithoutACorrelation` is its control.
+
+DuckDB 2.0.1 repairs this defect, so `RepeatedTotals` was [deleted](../cached-analysis.md#workarounds-that-expire).

@@ -29,3 +29,5 @@ One more binding for a statement of that form, and a logged internal error for e
 ## Tests
 
 `CorrelatedGroupingTest.selectsASubqueryBesideTheTotal` failed without the fix, as did the eight cases that `matchesTheUncorrelatedQueriesBesideANestedSubquery` then had. It compares with one uncorrelated query for each outer row.
+
+DuckDB 2.0.1 repairs this defect, so `CorrelatedCounts` was [deleted](../cached-analysis.md#workarounds-that-expire).

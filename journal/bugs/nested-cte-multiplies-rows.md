@@ -13,3 +13,5 @@
 **Cost.** None measured.
 
 **Test.** `DuckDbDefectTest` has the four forms. They were seen to be wrong on a cluster or in plain DuckDB, not as that test.
+
+DuckDB 2.0.1 repairs this defect, so `NestedCtes` was [deleted](../cached-analysis.md#workarounds-that-expire).

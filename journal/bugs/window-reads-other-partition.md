@@ -35,3 +35,5 @@ About 15 µs instead of 2 µs for each partition (plain DuckDB, one thread, one 
 ## Tests
 
 `ManyPartitionsTest` failed without the fix. It also compares windows on 1.1 million keys with unoptimized DuckDB, as does every eighth seed of the cluster differential test (`ManyGroupQueries`).
+
+DuckDB 2.0.1 repairs this defect, so `SortedWindows` was [deleted](../cached-analysis.md#workarounds-that-expire).

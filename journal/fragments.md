@@ -1,0 +1,52 @@
+# Fragments: one aggregation on many nodes
+
+## Problem
+
+A statement ran on one node. On one core, daily totals of 54 million rows took 19 s cold and 4 to 6 s warm, while the other query nodes were idle, and each node's cache had to hold the whole range.
+
+## Decision
+
+| Question | Choice | Rejected, and not built |
+|---|---|---|
+| Partial states | A rewrite of the plan (`SplitAggregate`), with the measures of materialized views. The inputs of a `DISTINCT` call become further keys. | Exporting the state of 13 accumulators. It would add variances and quantiles, at a second encoding for each. |
+| What a worker gets | The SQL, which it plans itself, and a fingerprint of the plan, its values, the manifests and the row filters. It refuses a mismatch, and the coordinator runs that part. | A serialized plan: a codec for every node and expression. Without the fingerprint, a policy that changes during a statement would reach only some parts. |
+| Dividing rows | Lists of file ids that the coordinator makes, so each file is in exactly one part. Every worker applies all deletes. | A hash that each worker evaluates, which cannot balance few files. |
+| Owners | Rendezvous over a power of two of the table's top nodes, with at most 1.25 times the average rows | All nodes: a part for each file |
+| When | At the first read, from row counts that need no I/O. Resident rows, views and small scans never get there. | After a statement has proved slow: it would discard its fetches. |
+| Transport | A forwarded page with one more field, so it has the queues, quotas and cancellation of a page | An RPC of its own |
+
+Results merge in the order of the parts, so a repeated or hedged part changes no floating-point sum. No group leaves the operator before all parts have arrived.
+If the groups are too many, the operator that one node would have used is still there, and the plan is not divided for five minutes.
+
+## What was left out
+
+- **Tables in which a policy hides rows.** The first version divided them, counting only files whose rows were all visible. But the order of the groups then shows how files are laid out, and a tenant's plans must use no statistics.
+  A sound version would decide by the count of visible rows, sort the groups, and allow only exact aggregates. That count is a second pass for every small tenant of a large table, so it needs a cheaper bound first.
+  **So a large tenant with a JWT still runs on one node.** A tenant's join of a shared table with its own rows is divided.
+- **Top-N of rows.** One node already reads only the segments with the best bounds.
+- Quantiles, variances, a large inner side of a semi join, parts smaller than a file, and cached partial results.
+
+## Measurements
+
+16 million rows in 32 files, four nodes with one query thread each, all pinned to the same two cores of a machine with a load average of about 100. So elapsed times say little; one run each, medians of five warm statements.
+The processes' CPU times include compilation. Both settings returned equal rows.
+
+| Statement | One node: elapsed; CPU, ms | Four nodes: elapsed; CPU of the busiest; of all |
+|---|--:|--:|
+| Daily totals | 519; 770 | 164; 90; 300 |
+| Join, by owner | 139; 140 | 212; 140; 370 |
+| Top 20 vehicles | 100; 130 | 137; 70; 220 |
+| Distinct drivers | 591; 510 | 85; 50; 150 |
+
+The two cheap statements lost here, as four nodes had two cores. The cold runs were void: after `/v1/cache/clear`, the single node answered some in 100 ms, so it had not fetched. The gain on separate cores, and cold, is **not measured**.
+The threshold of a million rows for each thread and the hedge delay are estimates.
+
+## Tests
+
+| Test | Result |
+|---|---|
+| `ExecutorDifferentialTest`, with one row for each fragment | No difference in 405 shapes |
+| `bin/test-differential` on three nodes with `fragment-rows=1` | 46 histories and 1,141 fragments, no difference |
+| `lockstep chaos` with `fragment-rows=2`, two runs of 75 s with kills and pauses, one also with a partition and a drain | No violation. In the other, one node sent at least 1,026 fragments, of which 194 failed and 101 were hedged. |
+
+A first chaos run did not finish, because the machine ran out of memory. The default `chaos` and the cluster differential test in CI have too few rows for fragments.
