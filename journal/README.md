@@ -77,6 +77,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [first-rows-per-key](first-rows-per-key.md): Reading only the latest rows of each key
 - [one-scan](one-scan.md): One scan instead of five
 - [cold-scans](cold-scans.md): The requests and bytes of a cold scan
+- [page-indexes](page-indexes.md): Reading only a tenant's pages, and what a request costs
 - [pack-blocks](pack-blocks.md): Cold reads of metadata packs
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
 - [materialized-views](materialized-views.md): Exact views from stored partial aggregates
@@ -149,6 +150,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [compaction-policy](compaction-policy.md): Which files to merge
 - [compaction-convergence](compaction-convergence.md): Compaction that is bounded and converges
 - [seal-steps](seal-steps.md): Sealing large commits in one step, on all cores and nodes
+- [time-outliers](time-outliers.md): Keeping late rows and wrong clocks from defeating pruning
 - [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table
 - [compaction-cost](compaction-cost.md): The CPU time of compaction
@@ -194,6 +196,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [where-time-goes](where-time-goes.md): The main job on 300 query nodes against its limits, and what gives way under more load
 - [correctness-cost](correctness-cost.md): What the fixes after 0.3.0 cost at the reference load
 - [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
+- [real-rate-machines](real-rate-machines.md): The real data rate and ten times the load on 330 machines
+- [telemetry-workload](telemetry-workload.md): Checking 3.6 million rows a second, and where their time goes
 - [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
 
 [Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.

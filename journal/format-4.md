@@ -32,7 +32,8 @@ Rules for an addition:
 | Deletion vector of a file, and their summary in the file index | Scan of files | Built: [deletion-vectors](deletion-vectors.md) |
 | Write sequence of an entry | Scan of files | Built, in the same entry |
 | Key index | Scan of files | Planned |
-| Partition and outlier bounds, page indexes | Layout of history | Planned |
+| Files of outliers, and page indexes | Layout of history | Built without a new field: [time-outliers](time-outliers.md), [page-indexes](page-indexes.md) |
+| Partition bounds | Layout of history | Planned |
 | Constant columns, bounds of wide tables | Ingest and the rewrite's data path | Planned |
 | Encoding of a file; write nodes | Commit path | Planned |
 | Shard key of a table | Resident tables | Planned |

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param decodedBytes {@link #BYTES_PER_VALUE} for each value, plus the lengths of all strings and
  *     blobs; 0 if unknown
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
- *     more. Only a keyed table has levels above 1, which hold newer rows.
+ *     more. In a keyed table, higher levels hold newer rows. In others, levels 2 and 3 hold rows
+ *     that were far before or after the others of their file.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
  * @param partials what compaction has aggregated from the file, at most one for each rollup id.
  *     They lack the rows of {@code deletionVector}.

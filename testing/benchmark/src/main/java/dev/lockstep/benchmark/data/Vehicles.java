@@ -15,7 +15,7 @@ public final class Vehicles {
   /** The distinct session keys of a vehicle in one table. */
   public static final int SESSIONS_PER_VEHICLE = 32;
 
-  /** With 200 writers of 500 tenants there are about 510,000 vehicles, of which this is 0.1%. */
+  /** With 200 writers of 500 tenants there are about 504,000 vehicles, of which this is 0.1%. */
   private static final int MAX_VEHICLES_PER_TENANT = 500;
 
   /** The vehicle count of the tenant with rank 1 among those of an average writer. */
