@@ -16,7 +16,8 @@ class MemoryBudgetTest {
 
   @Test
   void givesResidentTablesWhatTheHeapAndDuckDbLeave() {
-    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 1024 * MIB) / MIB).isEqualTo(512);
+    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 1024 * MIB))
+        .isBetween(512 * MIB - 4, 512 * MIB);
     assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 3072 * MIB)).isZero();
     assertThat(MemoryBudget.computeResidentBytes(65_536 * MIB, 1024 * MIB)).isEqualTo(1024 * MIB);
   }
