@@ -21,3 +21,5 @@ Rounds and seal steps fetch their inputs themselves, unmarked. The reads of seal
 
 Each GET also read its range twice, once to find damage before the status is sent. A member that is no replica fetched both copies from a peer.
 A response of up to 4 MiB is now kept from that check.
+
+**Not measured:** the latency of writes under a flood of misses. On one machine the store was never the scarce resource, so the gain rests on reasoning and on tests of the limiter.

@@ -31,3 +31,22 @@ Two more causes of waste were removed:
 - Unsealed inputs with their own objects were read through the disk cache. They are now fetched at once, into memory, as packed ones were.
 
 Keyed tables are unchanged: concurrent merges into one level would overlap.
+
+## Measured
+
+Arrow commits of 35,000 rows to one table of events, with a small rollup beside it, on 32 cores with two nodes, near `ae03ae39`. One run each, and every answer was right.
+
+```sh
+bench --mix append --datasets 1 --tables 20 --min-tables-per-commit 2 --max-tables-per-commit 2 --query-rate 10 --commit-format arrow \
+  --rows-per-commit 35000 --history-rows 1000 --preload-window 0s --long-query 0s --writers N
+```
+
+| Writers; measured | Rows/s; MB/s staged | Commit p50 / p99, ms | Backlog | Write amplification | Cores: nodes; seal steps |
+|---|--:|--:|---|--:|--:|
+| 200; 90 s | 3.5 million; 91 | 153 / 265 | Level, at 150 to 250 | 2.3 | 5.1; 1.2 |
+| 300; 50 s | 5.5 million; 170 | 2,484 / 7,934 | **Rising**, to 4,091 | | 15.3; 3.1 |
+
+The second run began with a backlog on untouched memory, and had 4.5 idle cores. What limited its seal steps was not isolated; the eighth of the heap that merges share is a candidate.
+A Python client with 290 threads reached only 78 MB/s, at a write amplification of 2.0, while the node used 3.9 cores.
+
+The division of one table among nodes is tested with two compactors in one process. It has not run on a cluster: with 32 cores a node, it starts near 400 MB/s.
