@@ -175,6 +175,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [simulation](simulation.md): Deterministic simulation of the commit protocol
 - [chaos](chaos.md): Checking the guarantees on real processes
 - [fault-checks](fault-checks.md): What the fault tests cover
+- [large-commit-history](large-commit-history.md): Checking large commits against a model, and the verdicts
 - [postgresql-differential-test](postgresql-differential-test.md): Comparing the port with PostgreSQL
 
 ## Measurements
