@@ -69,7 +69,8 @@ class InterruptedRequestTest extends SingleNodeTest {
     }
 
     assertThat(uploadRows("committed").expectOk().path("replayed").asBoolean()).isTrue();
-    assertThat(client.query("SELECT count(*) FROM " + events).expectRows()).isEqualTo("[[200000]]");
+    assertThat(client.query("SELECT count(*) FROM " + events).expectRows())
+        .isEqualTo("[[1000000]]");
   }
 
   @Test
@@ -105,7 +106,7 @@ class InterruptedRequestTest extends SingleNodeTest {
     return client.get("/v1/queries").expectOk().path("queries");
   }
 
-  /** The part is too large to stay in memory. */
+  /** Sends 10 MB, because a part of up to 8 MiB stays in memory. */
   private ApiResponse uploadRows(String key) {
     String body =
         """
@@ -121,7 +122,7 @@ class InterruptedRequestTest extends SingleNodeTest {
         --b--
         """
             .replace("\n", "\r\n")
-            .formatted(events, "{\"id\": 1}\n".repeat(200_000));
+            .formatted(events, "{\"id\": 1}\n".repeat(1_000_000));
     return client.send(
         "POST",
         "/v1/commits",

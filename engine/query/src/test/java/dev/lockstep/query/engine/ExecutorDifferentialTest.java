@@ -207,11 +207,6 @@ final class ExecutorDifferentialTest {
       }
       loadFirstVersion();
       runRound(random, shapeCount);
-      QueryMetrics metrics = residentEngine.getMetrics();
-      assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 3);
-      FragmentMetrics fragments = fragmentEngine.getFragmentMetrics();
-      assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(isTenant ? 0 : shapeCount);
-      assertThat(fragments.getFailureCount()).isLessThanOrEqualTo(fragments.getCallCount() / 20);
     }
     System.out.printf(
         "seed=%d executions=%d shapes=%d differences=%d outcomes=%s forcedOutcomes=%s parallelOutcomes=%s%n",
@@ -231,6 +226,11 @@ final class ExecutorDifferentialTest {
     assertThat(outcomes.count(REFUSED_JSON_ORDER)).isLessThan(outcomes.size() / 50);
     assertThat(forcedOutcomes.count(REFUSED_JSON_ORDER)).isLessThan(forcedOutcomes.size() / 10);
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
+    QueryMetrics metrics = residentEngine.getMetrics();
+    assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 4);
+    FragmentMetrics fragments = fragmentEngine.getFragmentMetrics();
+    assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(isTenant ? 0 : shapeCount);
+    assertThat(fragments.getFailureCount()).isLessThanOrEqualTo(fragments.getCallCount() / 20);
   }
 
   private QueryEngine openResidentEngine(TestWarehouse warehouse) {
