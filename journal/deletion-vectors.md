@@ -75,5 +75,5 @@ One run each, with one node on 4 cores, the store profile `s3`, and a load avera
 the differential test all assert that they produced vectors; `chaos` prints their number. `DeletionVectorTest` checks that an erased value has left the store by its deadline.
 
 A planted bug, which kept the first vector of a segment cached for all later entries, failed 7 of 7 histories of `RandomScanTest`, 3 of 3 of the model test, and the differential test.
-The simulation has its own, which deletes the pack of a live vector. `chaos` ran twice, with files of 64 and 32 KiB and its nine processes on 4 busy cores. Neither run had a violation, but most commits were refused or timed out even between faults, and they counted one vector and none. So they show nothing about vectors.
+The simulation has its own, which deletes the pack of a live vector. `chaos` ran twice, with files of 64 and 32 KiB and its nine processes on 4 busy cores. Neither run had a violation, but most commits were refused or timed out even between faults, and they counted one vector and none. So they show nothing about vectors. [Later runs](large-commit-history.md) had 53 and 135 vectors, and no violation.
 It has not run with a planted bug, and its default file size gives it few vectors or none.

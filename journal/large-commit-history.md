@@ -70,7 +70,18 @@ All runs had four cores of a busy machine and lasted minutes, so they say nothin
 
 `chaos` ran for 6 minutes at 6 commits and 8 pages a second, with 16 faults of 12 kinds, at least 53 vectors and 13,244 resident scans. An earlier run of 5 minutes at a5106862 also passed.
 **Both were overloaded:** between faults, 444 of 1,147 commit requests and 503 of 1,024 failed with retryable errors, and the p99 was 49 s and 46 s.
-Nine servers and the recorder shared the four cores, without the C2 compiler or a warm-up. There was no run of 0.4.0, or without the large commits, to show that this alone was the cause. The run of 30 minutes was not made.
+Nine servers and the recorder shared the four cores, without the C2 compiler or a warm-up. The run of 30 minutes was not made.
+
+That raised the suspicion of a regression. Both releases therefore ran at the same time on 14 cores each, for 150 s at the default rates, with seed 7 and 11 faults of four kinds. They fail alike, so the cores were the main cause.
+Only the newer workload has large commits. Neither run had a violation.
+
+| Between faults | `b2c60c28` | `8ad01d76`, with at least 135 vectors and 48,881 resident scans |
+|---|--:|--:|
+| Failed commit requests | 149 of 1,143 | 210 of 1,369 |
+| Commit p99, s | 15.9 | 9.6 |
+| Failed pages | 5 of 1,377 | 11 of 1,521 |
+
+Another 150 s of `8ad01d76` on 16 cores, with `fragment-rows=2`, files of 4 MiB and 12 faults of six kinds, `duckdb-crash` among them, had 152 vectors and no violation. Between faults, 6 of 1,297 commit requests failed. `chaos` does not count fragments.
 
 These are documented changes, and promise less than 0.4.0 did:
 
