@@ -58,3 +58,43 @@ Steady intervals had 190 to 195 / 327 to 407 against 179 to 183 / 344 to 408, wi
 | The next 10 s; the 10 s after | 50 | 196 / 1,187; 166 / 408 | 335 | 7 / 54; 3 / 18 | |
 
 Goodput holds, and queries are normal 10 s after the load drops. The commit p99 was still 1.9 times its usual value after the first overload. A few commits took 10 to 21 s.
+
+## Final runs
+
+At `ae03ae39`. The [manual](../docs/benchmarks.md#the-real-data-rate) has the commands and the latencies. The highest scale of `telemetry` that held:
+
+| State | History rows at 1x; disk caches | Held | Did not hold |
+|---|---|---|---|
+| Seal steps | 30 million; default | | 1x: 75 commits/s, and most queries timed out |
+| Resident tables, sorting in column buffers | The same | 0.5x: query p99 97, commit 171 / 354 | |
+| Large commits pushed and sorted, their parts in memory, absent tenants skipped | The same | 0.5x: query p99 19 | 1x: 101 commits/s and a query p99 of 162, but 17 failures in 30 s |
+| `ae03ae39` | 60 million; 512 MiB | **0.75x** | 1x: 42 to 260 failures in 60 s |
+
+Cores of 32, over 50 s of the measured time. The second run of three stands for 1x.
+
+| Where the time goes | `telemetry` 0.5x | 0.75x | 1x | `b2c60c28` at 1x | `fleet`, 30,000 rows |
+|---|--:|--:|--:|--:|--:|
+| Nodes: virtual threads, which run queries, commits and replicas | 5.5 | 9.6 | 13.7 | 15.6 | 7.0 |
+| Nodes: seal steps, minor rounds and major steps | 1.5 | 2.5 | 2.9 | 4.1 | 1.5 |
+| Nodes: garbage collection | 0.5 | 1.3 | 3.2 | 2.6 | 0.5 |
+| Nodes: all, with the kernel's share in parentheses | 8.5 (1.1) | 15.0 (1.9) | 21.6 (2.6) | 24.2 (2.7) | 10.8 (1.1) |
+| Store; catalog | 1.3; 0.5 | 2.2; 0.6 | 3.3; 0.6 | 2.5; 0.4 | 1.3; 0.6 |
+| Generator | 1.9 | 2.6 | 3.0 | 3.2 | 5.2 |
+| Idle; waiting for the disk | 19.0; 0.2 | 10.6; 0.3 | 2.9; 0.2 | 1.3; 0.2 | 13.7; 0.2 |
+| Disk: MB/s; busy | 125; 21% | 187; 30% | 235; 33% | 376; 44% | 177; 22% |
+| GETs/s | 355 | 851 | 2,032 | | 177 |
+| Node CPU time per row, queries included, µs | 4.7 | 5.6 | 6.2 | | 3.6 |
+
+The target for a row is 2.6 µs without queries; [its limit](row-cost.md#the-limit) is far lower. One machine has no phases or last machines, so the tail is given by its percentiles.
+
+What stands in the way:
+
+1. **At 1x the machine is out of CPU time, and gets worse as the windows fill.** The best intervals, 30 to 40 s after the start, had a query p99 of 150 to 227, and the last 728 to 5,541.
+   GETs grow faster than the load. With default disk caches and a shorter run there were 790 a second. That misses of the small caches are the cause is inferred.
+2. **Single commits stall for 85 to 94 s at saturation,** in every run at 1x, and no refusal was counted. Their writers' later batches are most of the commit p99. The cause is unknown.
+   Stalls of 10 to 42 s appeared in earlier overloads, all of which included the read-ahead of bodies; runs before it collapsed too far to tell. That change is therefore not cleared.
+3. **A cold start takes 20 to 40 s** on a new machine, which backs its memory on first use.
+4. **`fleet` slows down after about 80 s.** Its steady intervals have a query p99 of 6 to 16 and a commit p99 of 343 to 428. The last interval had 50 to 837 and 529 to 2,357, in all four runs of that length. The cause is unknown.
+5. A commit of this size takes 155 to 190 ms at the median on idle cores, against about 40 for one PUT. Its stages were not timed.
+
+The reference load did not regress: `fleet` had queries of 1.00 / 4.1 and commits of 66 / 126 on 3.4 node cores, in one run of 30 s. `b2c60c28` had 1.0 to 1.3 / 4.1 to 7.5 and 71 to 78 / 140 to 159, on another day.
