@@ -9,7 +9,7 @@
 
 | Stall | Run |
 |---|---|
-| Single commits of 85 to 94 s, without a refusal | [`telemetry` at its full rate](../volume-collapse.md), on 32 saturated cores |
+| Single commits of 85 to 94 s, without a refusal | [`telemetry` at its full rate](../volume-collapse.md#final-runs), on 32 saturated cores |
 | One commit of 171 s | [Overload](../overload.md) |
 | About 35 s of timeouts of the catalog and the witnesses | [The commit pipeline](../commit-pipeline.md) |
 | Four commits of 7 s on one node | [One-core machines](../one-core-machines.md) |
@@ -18,7 +18,7 @@
 
 ## Cause
 
-Unknown. None has been reproduced on purpose; the first is the most recent. Two known mechanisms can stall a commit without a log line:
+Unknown. The first occurred in all three runs of its load; the others have not been reproduced. Two known mechanisms can stall a commit without a log line:
 [once started, it waits for a carrier without a timeout](cold-cluster-starves-pages.md), and [a class initializer pauses a process](class-initializer-pins-all-carriers.md). No evidence ties either to these runs.
 
 ## Fix
