@@ -8,6 +8,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.sequencer.SequencerHooks;
 import dev.lockstep.commit.witness.WitnessTransport;
+import dev.lockstep.common.Zones;
 
 /**
  * The settings of one node's {@link CommitService}.
@@ -16,6 +17,7 @@ import dev.lockstep.commit.witness.WitnessTransport;
  */
 public record CommitConfig(
     NodeIdentity identity,
+    String zone,
     SequencerTransport transport,
     ClusterPeers peers,
     WitnessTransport witnesses,
@@ -27,6 +29,7 @@ public record CommitConfig(
   public static CommitConfig of(NodeIdentity identity, SequencerTransport transport) {
     return new CommitConfig(
         identity,
+        Zones.NONE,
         transport,
         ClusterPeers.NONE,
         WitnessTransport.NONE,
@@ -41,9 +44,23 @@ public record CommitConfig(
     return of(new NodeIdentity("local", "local"), SequencerTransport.NONE);
   }
 
+  public CommitConfig withZone(String newZone) {
+    return new CommitConfig(
+        identity,
+        newZone,
+        transport,
+        peers,
+        witnesses,
+        hooks,
+        hasSequencerDuty,
+        outcomePolicy,
+        scheduler);
+  }
+
   public CommitConfig withPeers(ClusterPeers newPeers) {
     return new CommitConfig(
         identity,
+        zone,
         transport,
         newPeers,
         witnesses,
@@ -56,6 +73,7 @@ public record CommitConfig(
   public CommitConfig withWitnesses(WitnessTransport newWitnesses) {
     return new CommitConfig(
         identity,
+        zone,
         transport,
         peers,
         newWitnesses,
@@ -68,6 +86,7 @@ public record CommitConfig(
   public CommitConfig withHooks(SequencerHooks newHooks) {
     return new CommitConfig(
         identity,
+        zone,
         transport,
         peers,
         witnesses,
@@ -79,17 +98,18 @@ public record CommitConfig(
 
   public CommitConfig withSequencerDuty(boolean hasDuty) {
     return new CommitConfig(
-        identity, transport, peers, witnesses, hooks, hasDuty, outcomePolicy, scheduler);
+        identity, zone, transport, peers, witnesses, hooks, hasDuty, outcomePolicy, scheduler);
   }
 
   public CommitConfig withOutcomePolicy(OutcomePolicy newPolicy) {
     return new CommitConfig(
-        identity, transport, peers, witnesses, hooks, hasSequencerDuty, newPolicy, scheduler);
+        identity, zone, transport, peers, witnesses, hooks, hasSequencerDuty, newPolicy, scheduler);
   }
 
   public CommitConfig withScheduler(Scheduler newScheduler) {
     return new CommitConfig(
         identity,
+        zone,
         transport,
         peers,
         witnesses,

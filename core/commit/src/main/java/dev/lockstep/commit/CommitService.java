@@ -71,6 +71,7 @@ public final class CommitService implements AutoCloseable {
     this.sequencer =
         new Sequencer(
             identity,
+            config.zone(),
             new SequencerContext(
                 catalog,
                 witnesses,

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Joiner;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.common.TlsFiles;
+import dev.lockstep.common.Zones;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -26,11 +27,13 @@ public record CatalogServerConfig(
     String listenHost,
     Path dataDirectory,
     String secret,
-    @Nullable TlsFiles tls) {
+    @Nullable TlsFiles tls,
+    String zone) {
   public static final Set<Integer> MEMBER_COUNTS = Set.of(1, 3, 5);
   private static final int MIN_SECRET_LENGTH = 16;
 
   public CatalogServerConfig {
+    Zones.checkName(zone);
     members = List.copyOf(members);
     checkArgument(
         MEMBER_COUNTS.contains(members.size()),

@@ -37,7 +37,13 @@ final class LoopbackEnsemble implements AutoCloseable {
             .mapToObj(
                 index ->
                     new CatalogServerConfig(
-                        members, index, HOST, directory.resolve("catalog-" + index), secret, tls))
+                        members,
+                        index,
+                        HOST,
+                        directory.resolve("catalog-" + index),
+                        secret,
+                        tls,
+                        "zone-" + index % 3))
             .toList();
   }
 

@@ -155,7 +155,8 @@ final class StartupGuardTest extends EnsembleTest {
             config.listenHost(),
             config.dataDirectory(),
             secret,
-            null));
+            null,
+            config.zone()));
   }
 
   private void damageDisk(int memberIndex, Disk disk, Path backup) throws IOException {

@@ -179,7 +179,8 @@ final class NodeAssembly {
             network.getAdvertisedAddress(rpcServer.getPort()),
             url,
             config.duties(),
-            config.resources().queryThreadCount());
+            config.resources().queryThreadCount(),
+            config.zone());
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
     reachability =
         new ReachabilityCheck(self.rpcAddress(), backends.catalog(), rpcServer, rpcClient);
@@ -484,6 +485,7 @@ final class NodeAssembly {
     CommitConfig commitConfig =
         CommitConfig.of(
                 identity, storeCheck.guardTransport(SequencerRpc.createTransport(rpcClient)))
+            .withZone(config.zone())
             .withPeers(reachability)
             .withWitnesses(backends.witnesses())
             .withHooks(hooks)

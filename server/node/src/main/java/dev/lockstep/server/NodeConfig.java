@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.common.Zones;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.server.http.CorsPolicy;
@@ -39,13 +40,14 @@ public record NodeConfig(
     List<String> importPrefixes,
     Resources resources,
     Tuning tuning,
-    @Nullable Instant confirmedTime) {
+    @Nullable Instant confirmedTime,
+    String zone) {
   public static final int MIN_SECRET_LENGTH = 16;
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[\\w.-]{1,64}");
   private static final Pattern TOKEN_PATTERN = Pattern.compile("\\p{Graph}+");
 
-  /** Creates the configuration of a node whose clock no admin has confirmed. */
+  /** Creates the configuration of a node without a zone or a confirmed time. */
   public NodeConfig(
       String name,
       Path dataDirectory,
@@ -66,7 +68,8 @@ public record NodeConfig(
         importPrefixes,
         resources,
         tuning,
-        /* confirmedTime= */ null);
+        /* confirmedTime= */ null,
+        Zones.NONE);
   }
 
   public NodeConfig {
@@ -80,6 +83,7 @@ public record NodeConfig(
         MIN_SECRET_LENGTH);
     checkArgument(
         retention == null || retention.isPositive(), "retention must be positive: %s", retention);
+    Zones.checkName(zone);
     duties = Sets.immutableEnumSet(duties);
     importPrefixes = List.copyOf(importPrefixes);
   }

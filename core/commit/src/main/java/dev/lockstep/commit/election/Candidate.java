@@ -60,12 +60,12 @@ public final class Candidate implements AutoCloseable {
   private volatile long progressAtNanos;
   private volatile boolean isYielding;
 
-  public Candidate(Catalog catalog, NodeIdentity identity, Scheduler scheduler) {
+  public Candidate(Catalog catalog, NodeIdentity identity, String zone, Scheduler scheduler) {
     this.catalog = catalog;
     this.identity = identity;
     this.scheduler = scheduler;
     this.progressAtNanos = scheduler.getNanos() - HEARTBEAT_TIMEOUT.toNanos();
-    this.slot = new StandbySlot(catalog, identity, scheduler);
+    this.slot = new StandbySlot(catalog, identity, zone, scheduler);
   }
 
   /**

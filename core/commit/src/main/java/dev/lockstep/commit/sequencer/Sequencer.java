@@ -69,6 +69,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   public Sequencer(
       NodeIdentity identity,
+      String zone,
       SequencerContext context,
       LeaseLocator locator,
       SequencerTransport transport,
@@ -77,7 +78,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     this.context = context;
     this.scheduler = context.scheduler();
     this.dutyChanged = new Signal(scheduler);
-    this.candidate = new Candidate(context.catalog(), identity, scheduler);
+    this.candidate = new Candidate(context.catalog(), identity, zone, scheduler);
     this.filterCache =
         new FilterCache(
             refs ->

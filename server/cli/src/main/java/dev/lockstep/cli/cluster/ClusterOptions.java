@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The shape of a local cluster.
@@ -16,6 +17,7 @@ import java.util.Map;
  * @param nodeOptions options of the {@code node} command, without dashes, that override the
  *     generated ones
  * @param jvmOptions JVM options that override the generated ones in every process
+ * @param zoneCount the zones that each role's processes are assigned to in turn, or 0 for none
  */
 public record ClusterOptions(
     int nodeCount,
@@ -24,12 +26,13 @@ public record ClusterOptions(
     String storeProfile,
     int basePort,
     Map<String, String> nodeOptions,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    int zoneCount) {
   private static final List<String> STORE_PROFILES = List.of("none", "s3", "s3-slow", "s3-cold");
 
   public static final int ANY_PORT = 0;
   public static final ClusterOptions DEFAULTS =
-      new ClusterOptions(2, 3, 1, "none", ANY_PORT, Map.of(), List.of());
+      new ClusterOptions(2, 3, 1, "none", ANY_PORT, Map.of(), List.of(), 0);
 
   static final int PORT_COUNT = 1000;
   static final int MAX_NODE_COUNT = 200;
@@ -38,6 +41,7 @@ public record ClusterOptions(
   public ClusterOptions {
     nodeOptions = Map.copyOf(nodeOptions);
     jvmOptions = List.copyOf(jvmOptions);
+    checkRange("--zones", zoneCount, 0, MAX_NODE_COUNT);
     checkRange("--nodes", nodeCount, 0, MAX_NODE_COUNT);
     checkArgument(
         CatalogServerConfig.MEMBER_COUNTS.contains(catalogCount),
@@ -59,17 +63,24 @@ public record ClusterOptions(
 
   public ClusterOptions withProcessCounts(int nodes, int catalogMembers, int stores) {
     return new ClusterOptions(
-        nodes, catalogMembers, stores, storeProfile, basePort, nodeOptions, jvmOptions);
+        nodes, catalogMembers, stores, storeProfile, basePort, nodeOptions, jvmOptions, zoneCount);
   }
 
   public ClusterOptions withStoreProfile(String profile) {
     return new ClusterOptions(
-        nodeCount, catalogCount, storeCount, profile, basePort, nodeOptions, jvmOptions);
+        nodeCount, catalogCount, storeCount, profile, basePort, nodeOptions, jvmOptions, zoneCount);
   }
 
   public ClusterOptions withBasePort(int port) {
     return new ClusterOptions(
-        nodeCount, catalogCount, storeCount, storeProfile, port, nodeOptions, jvmOptions);
+        nodeCount,
+        catalogCount,
+        storeCount,
+        storeProfile,
+        port,
+        nodeOptions,
+        jvmOptions,
+        zoneCount);
   }
 
   public ClusterOptions withRetention(Duration retention) {
@@ -82,12 +93,36 @@ public record ClusterOptions(
     Map<String, String> merged = new HashMap<>(nodeOptions);
     merged.putAll(options);
     return new ClusterOptions(
-        nodeCount, catalogCount, storeCount, storeProfile, basePort, merged, jvmOptions);
+        nodeCount, catalogCount, storeCount, storeProfile, basePort, merged, jvmOptions, zoneCount);
   }
 
   public ClusterOptions withJvmOptions(List<String> options) {
     return new ClusterOptions(
-        nodeCount, catalogCount, storeCount, storeProfile, basePort, nodeOptions, options);
+        nodeCount,
+        catalogCount,
+        storeCount,
+        storeProfile,
+        basePort,
+        nodeOptions,
+        options,
+        zoneCount);
+  }
+
+  public ClusterOptions withZoneCount(int count) {
+    return new ClusterOptions(
+        nodeCount,
+        catalogCount,
+        storeCount,
+        storeProfile,
+        basePort,
+        nodeOptions,
+        jvmOptions,
+        count);
+  }
+
+  /** Returns the zone of the process that has {@code processIndex} among those of its role. */
+  public Optional<String> findZone(int processIndex) {
+    return zoneCount == 0 ? Optional.empty() : Optional.of("zone-" + processIndex % zoneCount);
   }
 
   private static void checkRange(String option, int value, int min, int max) {

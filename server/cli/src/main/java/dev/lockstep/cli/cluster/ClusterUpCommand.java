@@ -37,6 +37,12 @@ final class ClusterUpCommand extends ClusterSubcommand {
   private @Nullable Integer storeCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Assign each role's processes to this many zones in turn (default: none).")
+  private @Nullable Integer zoneCount;
+
+  @Option(
       names = "--store-profile",
       paramLabel = "PROFILE",
       description = "The store's added latency: none, s3, s3-slow or s3-cold (default: none).")
@@ -106,6 +112,7 @@ final class ClusterUpCommand extends ClusterSubcommand {
                     ? 0
                     : requireNonNullElse(storeCount, previous.storeCount()))
             .withStoreProfile(requireNonNullElse(storeProfile, previous.storeProfile()))
+            .withZoneCount(requireNonNullElse(zoneCount, previous.zoneCount()))
             .withBasePort(requireNonNullElse(basePort, previous.basePort()))
             .withJvmOptions(requireNonNullElse(jvmOptions, previous.jvmOptions()));
     return retention == null ? options : options.withRetention(retention);

@@ -7,6 +7,7 @@ import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.Zones;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,12 @@ public final class CatalogCommand implements Runnable {
       description = "The address to bind (default: this member's advertised host).")
   private @Nullable String listenHost;
 
+  @Option(
+      names = "--zone",
+      description =
+          "Shared by the processes that can fail together. No zone should have a majority of the members.")
+  private String zone = Zones.NONE;
+
   @Override
   public void run() {
     CatalogServer server = CatalogServer.start(createConfig());
@@ -95,6 +102,7 @@ public final class CatalogCommand implements Runnable {
         listenHost == null ? addresses.get(memberIndex).host() : listenHost,
         dataDirectory,
         secret,
-        tls.getTlsFiles());
+        tls.getTlsFiles(),
+        zone);
   }
 }

@@ -15,6 +15,7 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.common.TlsFiles;
+import dev.lockstep.common.Zones;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
@@ -63,6 +64,12 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--name", required = true, description = "Unique within the cluster.")
   private String name;
+
+  @Option(
+      names = "--zone",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Shared by the nodes that can fail together. Replicas spread over the zones.")
+  private String zone = Zones.NONE;
 
   @Option(names = "--data-directory", required = true, description = "For caches and uploads.")
   private Path dataDirectory;
@@ -241,6 +248,7 @@ public final class NodeCommand implements Callable<Integer> {
         new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
         new NodeConfig.Tuning(
             disabledOptimizations, slowQueryThreshold, compactedFileBytes, fragmentRowsPerCore),
-        confirmedTime);
+        confirmedTime,
+        zone);
   }
 }
