@@ -112,6 +112,7 @@ def list_audit_queries() -> list[Query]:
     statements = [
         *(f"SELECT tenant_id, {_CHECKSUMS} FROM {{{table}}} t GROUP BY 1" for table in TABLES),
         *(f"SELECT * FROM {{{table}}} t WHERE vehicle_id % 101 = 0" for table in TABLES),
+        *(f"SELECT count(*) AS row_count FROM {{{table}}} t" for table in TABLES),
         "SELECT * FROM {hourly} h",
         "SELECT * FROM {trip_totals} t",
     ]

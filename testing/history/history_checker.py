@@ -5,7 +5,7 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 
-from history_events import Commit, Event, Expiry, Failure, Lookup, Operation, Page
+from history_events import Commit, Event, Expiry, Failure, Lookup, Mechanisms, Operation, Page
 from reference_model import ReferenceModel
 from workload_schema import EXPIRED_CONDITION, VIEWS
 
@@ -20,6 +20,7 @@ CHECKS = [
     "SINGLE_OUTCOME",
     "CONFLICT_REFUSAL",
     "NO_FALSE_CONFLICT",
+    "COMPLETE_HISTORY",
 ]
 _ROW_OPERATIONS = ("append", "upsert", "delete", "overwrite", "sql")
 
@@ -40,6 +41,9 @@ def check_history(events: list[Event]) -> Verdict:
     for event in events:
         if isinstance(event, Failure):
             verdict.record_check(event.check, False, event.message)
+        elif isinstance(event, Mechanisms):
+            for name, count in event.counts.items():
+                verdict.record_check("COMPLETE_HISTORY", count > 0, f"the nodes counted no {name}")
     lookups = [event for event in events if isinstance(event, Lookup)]
     pages = [event for event in events if isinstance(event, Page)]
     commits = _resolve_commits([event for event in events if isinstance(event, Commit)], lookups)

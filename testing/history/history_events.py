@@ -4,7 +4,7 @@ import json
 import threading
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 from telemetry_rows import RowSpec
 
@@ -95,8 +95,15 @@ class Fault:
     end_time: float
 
 
-Event = Commit | Lookup | Expiry | Page | Failure | Fault
-_EVENT_TYPES = {type_.__name__: type_ for type_ in (Commit, Lookup, Expiry, Page, Failure, Fault)}
+@dataclass(frozen=True)
+class Mechanisms:
+    """How often each mechanism ran, by the name of the nodes' counter."""
+
+    counts: dict[str, int]
+
+
+Event = Commit | Lookup | Expiry | Page | Failure | Fault | Mechanisms
+_EVENT_TYPES = {type_.__name__: type_ for type_ in get_args(Event)}
 
 
 class HistoryWriter:
@@ -108,7 +115,7 @@ class HistoryWriter:
         line = json.dumps({"type": type(event).__name__, **asdict(event)})
         with self._lock:
             self._file.write(line + "\n")
-        if isinstance(event, Failure | Fault):
+        if isinstance(event, Failure | Fault | Mechanisms):
             print(event, flush=True)
 
 

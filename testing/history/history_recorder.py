@@ -11,17 +11,19 @@ from typing import Any
 from commit_generator import HISTORY_HOURS, CommitGenerator
 from commit_sender import CommitSender
 from dashboard_queries import list_audit_queries
-from history_events import Expiry, Lookup
+from history_events import Expiry, Lookup, Mechanisms
 from http_api import create_request
 from local_cluster import LocalCluster
+from mechanism_counts import MechanismCounts
 from page_reader import PageReader, Selection
 from process_faults import FaultInjector
 from recording import Recording
-from workload_schema import DATASETS, TENANT_IDS, list_definitions
+from workload_schema import CLONED_TABLES, DATASETS, TENANT_IDS, list_definitions
 
 INITIAL_COMMIT_COUNT = 6
 WRITER_COUNT = 3
 READER_COUNT = 4
+COLD_PAGE_COUNT = 60
 AUDIT_TIMEOUT_S = 180
 
 
@@ -31,9 +33,11 @@ class HistoryRecorder:
         self._recording = recording
         self._seed = seed
         self._injector = FaultInjector(cluster, recording, self._create_choices("faults"))
+        self._mechanisms = MechanismCounts(recording.api)
         self._logged_version = 0
 
     def record_history(self, duration_s: float, rate_factor: float, fault_kinds: list[str]) -> None:
+        self._injector.restart_file_node()
         self._load_tables()
         steps = self._create_steps()
         with ThreadPoolExecutor(len(steps)) as executor:
@@ -45,11 +49,14 @@ class HistoryRecorder:
                 self._recording.stop_event.set()
         self._audit_tables()
         self._read_log()
-        self._save_metrics()
+        self._await_compaction()
         self._injector.restart_with_empty_nodes()
         self._look_up_keys()
+        self._read_cold_pages()
         self._audit_tables()
         self._read_log()
+        self._mechanisms.read_nodes()
+        self._recording.history.write_event(Mechanisms(self._mechanisms.totals))
         self._cluster.run_command("verify")
 
     def _create_choices(self, name: str) -> random.Random:
@@ -87,6 +94,7 @@ class HistoryRecorder:
         steps: list[tuple[Callable[[], object], float]] = [
             (create_writer_step("definitions", "create_definition_change"), 6),
             (self._read_log, 2),
+            (self._mechanisms.read_nodes, 3),
             (self._create_hold_step("tag"), 1),
             (self._create_hold_step("pin"), 1),
         ]
@@ -158,11 +166,25 @@ class HistoryRecorder:
             if commit.get("message") == "expire rows":
                 self._recording.history.write_event(Expiry(commit["version"], commit["tables"]))
 
-    def _save_metrics(self) -> None:
-        """They show which mechanisms have run since each node's last start."""
-        for node in self._cluster.list_processes("node"):
-            path = self._cluster.directory.parent / f"{node['name']}.metrics"
-            path.write_text(self._cluster.fetch_text(node, "/metrics"))
+    def _await_compaction(self) -> None:
+        """Only without pending deletes does a scan count rows from the files' metadata."""
+        api, deadline = self._recording.api, time.monotonic() + AUDIT_TIMEOUT_S
+        for dataset in DATASETS:
+            for table in CLONED_TABLES:
+                body = {"sql": f"EXPLAIN SELECT count(*) FROM {dataset}.{table}"}
+                while "predicate_deletes=0" not in str(api.fetch_json("POST", "/v1/query", body)):
+                    if time.monotonic() > deadline:
+                        message = f"{dataset}.{table} still has pending deletes"
+                        self._recording.record_failure("CLUSTER_HEALTH", message)
+                        break
+                    time.sleep(1)
+        self._mechanisms.read_nodes()
+
+    def _read_cold_pages(self) -> None:
+        """Reads compacted tables through empty caches, which no page under the load does."""
+        reader = PageReader(self._recording, self._create_choices("cold pages"))
+        for _ in range(COLD_PAGE_COUNT):
+            reader.read_random_page(Selection(), is_repeated=False)
 
     def _look_up_keys(self) -> None:
         deadline = time.monotonic() + AUDIT_TIMEOUT_S

@@ -40,7 +40,9 @@ class PageReader:
         self._choices = choices
         self._connections: dict[str, psycopg.Connection] = {}
 
-    def read_random_page(self, selection: Selection | None = None) -> None:
+    def read_random_page(
+        self, selection: Selection | None = None, *, is_repeated: bool = True
+    ) -> None:
         choices = self._choices
         interface = choices.choice(["json", "json", "arrow", "postgres", "postgres"])
         tenant_id = None
@@ -50,14 +52,14 @@ class PageReader:
         now_us = self._recording.get_event_time_us()
         query_count = 1 if interface == "arrow" else choices.choice([1, 4])
         queries = [
-            create_query(self._choose_panel(), choices, now_us, tenant_id)
+            create_query(self._choose_panel(is_repeated), choices, now_us, tenant_id)
             for _ in range(query_count)
         ]
         self.read_page(interface, choices.choice(DATASETS), queries, selection, tenant_id)
 
-    def _choose_panel(self) -> Panel:
+    def _choose_panel(self, is_repeated: bool) -> Panel:
         """All readers mostly repeat one dashboard, so that nodes adapt their caches to it."""
-        if self._choices.random() < 0.25:
+        if not is_repeated or self._choices.random() < 0.25:
             return choose_panel(self._choices)
         dashboard_index = int(time.monotonic() / DASHBOARD_DURATION_S)
         seed = f"{dashboard_index}-{self._choices.randrange(PANELS_PER_DASHBOARD)}"

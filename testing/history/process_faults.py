@@ -13,6 +13,12 @@ from local_cluster import LocalCluster
 from recording import Recording
 
 READY_TIMEOUT_S = 180
+# One node answers its own requests from files, as it would for tables far above its memory.
+FILE_NODE_OPTIONS = [
+    "--node-option=disable=routing,resident_tables,warm_up",
+    "--node-option=memory-cache-size=2MiB",
+    "--node-option=cache-size=16MiB",
+]
 FAULT_KINDS = [
     "node-kill",
     "node-pause",
@@ -47,7 +53,7 @@ class FaultInjector:
             if action == "empty-disk":
                 shutil.rmtree(process["data_directory"])
             time.sleep(self._choices.uniform(0, 4))
-            self._cluster.run_command("cluster", "start", process["name"])
+            self._start_process(process)
         self._wait_until_ready()
         fault = Fault(kind, process["name"], start_time, time.monotonic())
         self._recording.history.write_event(fault)
@@ -59,12 +65,25 @@ class FaultInjector:
         for process in self._cluster.list_processes("node"):
             shutil.rmtree(process["data_directory"])
         self._cluster.run_command("cluster", "up")
+        self.restart_file_node()
+
+    def restart_file_node(self) -> None:
+        """Gives the last node ``FILE_NODE_OPTIONS``, which ``cluster up`` cannot."""
+        node = self._cluster.list_processes("node")[-1]
+        _stop_process(node, signal.SIGKILL)
+        self._start_process(node)
+        self._wait_until_ready()
 
     def restart_exited_processes(self) -> None:
         for process in self._cluster.read_description()["processes"]:
             if not _is_running(process):
                 self._recording.record_failure("CLUSTER_HEALTH", f"{process['name']} has exited")
-                self._cluster.run_command("cluster", "start", process["name"])
+                self._start_process(process)
+
+    def _start_process(self, process: Any) -> None:
+        is_file_node = process["name"] == self._cluster.list_processes("node")[-1]["name"]
+        options = FILE_NODE_OPTIONS if is_file_node else []
+        self._cluster.run_command("cluster", "start", process["name"], *options)
 
     def _choose_process(self, role: str) -> Any:
         if role != "sequencer":

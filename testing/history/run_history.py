@@ -44,6 +44,7 @@ def record_history(arguments: argparse.Namespace, path: Path) -> None:
             f"--retention={arguments.retention_s}s",
             f"--jvm-option=-Xmx{arguments.heap_size}",
             *("--node-option=cache-size=128MiB", "--node-option=query-memory=512MiB"),
+            *("--node-option=compacted-file-size=16MiB", "--node-option=fragment-rows=20000"),
             *arguments.cluster_options,
         )
         nodes = cluster.list_processes("node")

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from history_checker import check_history
-from history_events import Commit, Event, Expiry, Lookup, Operation, Page
+from history_events import Commit, Event, Expiry, Lookup, Mechanisms, Operation, Page
 from result_digest import summarize_rows
 from telemetry_rows import RowSpec
 from workload_schema import list_definitions
@@ -38,6 +38,7 @@ HISTORY: list[Event] = [
     Lookup("first", "get", "committed", 2),
     Lookup("first", "replay", "committed", 2),
     Lookup("first", "reuse", "reused", None),
+    Mechanisms({"fragments": 3}),
 ]
 OLD_PAGE = replace(create_page(6, 2, 100), selector={"version": 2}, expected_version=2)
 FALSE_REFUSAL = replace(create_write("other", "accounts", 7, 4), state="refused", version=None)
@@ -76,6 +77,7 @@ def test_expires_no_recent_row() -> None:
         ("CONFLICT_REFUSAL", create_write("other", "accounts", 7, base_version=3)),
         ("NO_FALSE_CONFLICT", FALSE_REFUSAL),
         ("NO_FALSE_CONFLICT", replace(FALSE_REFUSAL, base_version=None)),
+        ("COMPLETE_HISTORY", Mechanisms({"fragments": 3, "seal_steps": 0})),
     ],
 )
 def test_reports_violation(check: str, event: Event) -> None:

@@ -9,6 +9,8 @@ public final class MaintenanceMetrics {
   public final LongAdder compactedEntryCount = new LongAdder();
   public final LongAdder compactionBytesWritten = new LongAdder();
   public final LongAdder deletionVectorCount = new LongAdder();
+  public final LongAdder sealStepCount = new LongAdder();
+  public final LongAdder outlierFileCount = new LongAdder();
   public final LongAdder checkpointCount = new LongAdder();
   public final LongAdder deletedObjectCount = new LongAdder();
   public final LongAdder deletedOrphanCount = new LongAdder();

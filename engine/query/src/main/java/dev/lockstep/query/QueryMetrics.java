@@ -11,6 +11,7 @@ public record QueryMetrics(
     long coldScanCount,
     long residentScanCount,
     long residentLoadCount,
+    long pageSelectionCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,

@@ -31,6 +31,8 @@ public final class ScanCounters {
     RESIDENT_SCANS,
     /** Files beside a materialized view whose rows were read from a resident table instead. */
     REPLACED_FILES,
+    /** Row groups of which a lookup fetched only some pages. */
+    PAGE_SELECTIONS,
     /** How often the resident rows of a table were loaded from its files. */
     RESIDENT_LOADS
   }

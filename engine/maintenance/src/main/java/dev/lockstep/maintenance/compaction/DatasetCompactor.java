@@ -300,7 +300,10 @@ public final class DatasetCompactor {
               .findPlan(isAssigned, isAvailable)
               .or(() -> planner.findPlan(isOverdue, isAvailable));
         },
-        claimListener);
+        () -> {
+          runner.metrics().sealStepCount.increment();
+          claimListener.run();
+        });
   }
 
   private boolean runStep(

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -27,6 +28,15 @@ record OutlierFiles(Table table, FileWeights weights, Predicate<FileEntry> isAva
 
   /** A merge of two small files would cost a step for each seal. */
   private static final int MIN_INPUT_COUNT = 4;
+
+  /** Returns how many of {@code files} hold outliers. A keyed table has other levels. */
+  static long countFiles(Table table, List<DataFile> files) {
+    return table.getSchema().hasPrimaryKey()
+        ? 0
+        : files.stream()
+            .filter(file -> file.level() == EARLIER_LEVEL || file.level() == LATER_LEVEL)
+            .count();
+  }
 
   Optional<CompactionPlan> findPlan() {
     return table.getSchema().hasPrimaryKey()

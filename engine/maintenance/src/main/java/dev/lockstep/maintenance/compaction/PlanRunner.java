@@ -284,6 +284,8 @@ record PlanRunner(
     for (Rewrite rewrite : rewrites) {
       claims.recordSuccess(rewrite.plan);
       metrics.deletionVectorCount.add(rewrite.countNewVectors());
+      metrics.outlierFileCount.add(
+          OutlierFiles.countFiles(rewrite.plan.table(), rewrite.listWrittenFiles()));
       metrics.compactedEntryCount.add(rewrite.plan.listRemovedEntries().size());
     }
     return true;

@@ -411,6 +411,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.get(ScanCounters.Counter.COLD_SCANS),
         totals.get(ScanCounters.Counter.RESIDENT_SCANS),
         totals.get(ScanCounters.Counter.RESIDENT_LOADS),
+        totals.get(ScanCounters.Counter.PAGE_SELECTIONS),
         totals.get(ScanCounters.Counter.CACHE_HITS),
         totals.get(ScanCounters.Counter.CACHE_MISSES),
         totals.get(ScanCounters.Counter.FETCHED_BYTES),

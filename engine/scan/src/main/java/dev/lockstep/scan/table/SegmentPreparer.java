@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileRange;
+import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.ReadAheadBudget;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
@@ -31,6 +33,7 @@ final class SegmentPreparer {
   private static final int MIN_INDEXED_RANGE_BYTES = 256 << 10;
 
   private final ScanContext context;
+  private final FileStore store;
   private final DeletionVectors deletions;
   private final List<ColumnRef> outputColumns;
   private final ReadAheadBudget budget;
@@ -59,6 +62,7 @@ final class SegmentPreparer {
       double share) {
     this.capacityBytes = view.getStore().getMemoryBudget().getCapacityBytes();
     this.context = context;
+    this.store = view.getStore();
     this.deletions = deletions;
     this.outputColumns = outputColumns;
     this.budget = view.getStore().getReadAheadBudget();
@@ -112,6 +116,7 @@ final class SegmentPreparer {
     if (slice.getRowCount() > split.getRowCount() / 2) {
       return split;
     }
+    store.addCount(context, ScanCounters.Counter.PAGE_SELECTIONS, 1);
     split.segment().getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
     return new SegmentSplit(split.entry(), slice);
   }

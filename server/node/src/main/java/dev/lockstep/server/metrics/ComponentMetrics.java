@@ -97,6 +97,10 @@ public final class ComponentMetrics {
         "resident_loads",
         "Loads of a table's resident rows from its files",
         () -> engine.getMetrics().residentLoadCount());
+    metrics.addCounter(
+        "page_selections",
+        "Row groups of which a lookup fetched only some pages",
+        () -> engine.getMetrics().pageSelectionCount());
     metrics.addGauge(
         "resident.bytes",
         "Native memory for resident rows",
@@ -127,6 +131,9 @@ public final class ComponentMetrics {
         "deletion_vectors",
         "Deletion vectors that compaction wrote",
         source.deletionVectorCount::sum);
+    metrics.addCounter("seal_steps", "Merges of large commits started", source.sealStepCount::sum);
+    metrics.addCounter(
+        "outlier_files", "Files of rows with outlying times", source.outlierFileCount::sum);
     metrics.addCounter(
         "compaction.written.bytes",
         "Bytes that compaction wrote",

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ import picocli.CommandLine.Spec;
     })
 public final class ChaosCommand implements CommandPlugin {
   private static final int PROCESSES_PER_ROLE = 3;
+
+  /** A shorter run can end before compaction has applied a delete to the large ledger. */
+  private static final Duration MIN_COMPLETE_DURATION = Duration.ofMinutes(2);
 
   @Spec private @Nullable CommandSpec spec;
   @Mixin private final LoadOptions load = new LoadOptions();
@@ -77,6 +81,8 @@ public final class ChaosCommand implements CommandPlugin {
             // The least memory that DuckDB takes, for a spill limit of 4 GiB.
             .withNodeOptions(Map.of("query-memory", "384MiB"))
             .withNodeOptions(Map.of("import-prefixes", ChaosRun.IMPORT_PREFIX))
+            // Divides the scans of the large ledger among the nodes.
+            .withNodeOptions(Map.of("fragment-rows", "50000"))
             .withNodeOptions(nodeOptions)
             // Nine JVMs that each size their thread pools for the whole machine would thrash.
             .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-Xmx1g"));
@@ -88,7 +94,11 @@ public final class ChaosCommand implements CommandPlugin {
           "skipping the fault %s: libfaketime is not installed%n", FaultKind.NODE_CLOCK_AHEAD);
       output.flush();
     }
-    Path historyFile = new ChaosRun(directory, load, output).executeRun(options, namespaces, kinds);
+    boolean requiresMechanisms =
+        nodeOptions.isEmpty() && load.duration.compareTo(MIN_COMPLETE_DURATION) >= 0;
+    Path historyFile =
+        new ChaosRun(directory, load, requiresMechanisms, output)
+            .executeRun(options, namespaces, kinds);
     return ChaosCheckCommand.checkFiles(List.of(historyFile), output);
   }
 

@@ -27,9 +27,12 @@ final class ChaosRun {
 
   private final Path directory;
   private final LoadOptions load;
+  private final boolean requiresMechanisms;
   private final PrintWriter output;
 
-  ChaosRun(Path directory, LoadOptions load, PrintWriter output) {
+  /** {@code requiresMechanisms} fails a run in which one of {@link MechanismCounts} is 0. */
+  ChaosRun(Path directory, LoadOptions load, boolean requiresMechanisms, PrintWriter output) {
+    this.requiresMechanisms = requiresMechanisms;
     this.directory = directory;
     this.load = load;
     this.output = output;
@@ -52,7 +55,11 @@ final class ChaosRun {
                     ClusterAdmin.createStoreConfig(cluster.readClusterFile(), IMPORT_PREFIX)),
                 history)) {
       recorder.startLoad();
-      injectFaults(faults, kinds);
+      Audit mechanisms = injectFaults(faults, kinds);
+      faults.printProgress("the nodes counted at least " + mechanisms.detail());
+      if (requiresMechanisms) {
+        history.writeEvent(mechanisms);
+      }
       faults.printProgress("stopping the load");
       recorder.stopLoad();
       faults.restartExitedProcesses();
@@ -67,13 +74,15 @@ final class ChaosRun {
     return historyFile;
   }
 
-  /** Injects the kinds in shuffled rounds, so that each occurs before any is repeated. */
-  private void injectFaults(FaultRunner faults, List<FaultKind> kinds) throws InterruptedException {
+  /**
+   * Injects the kinds in shuffled rounds, so that each occurs before any is repeated. Returns the
+   * counts of the mechanisms that ran meanwhile.
+   */
+  private Audit injectFaults(FaultRunner faults, List<FaultKind> kinds)
+      throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed);
     List<FaultKind> round = new ArrayList<>();
-    CounterTotal vectors = new CounterTotal(faults.getAdmin(), "lockstep_deletion_vectors_total");
-    CounterTotal residentScans =
-        new CounterTotal(faults.getAdmin(), "lockstep_resident_scans_total");
+    MechanismCounts mechanisms = new MechanismCounts(faults.getAdmin());
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     Thread.sleep(FaultRunner.FAULT_INTERVAL);
     while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, load.duration)) {
@@ -82,13 +91,9 @@ final class ChaosRun {
         Collections.shuffle(round, random);
       }
       faults.runFault(round.removeLast(), random);
-      vectors.readNodes();
-      residentScans.readNodes();
+      mechanisms.readNodes();
     }
-    faults.printProgress(
-        "compaction wrote at least %d deletion vectors".formatted(vectors.getTotal()));
-    faults.printProgress(
-        "at least %d scans read resident rows".formatted(residentScans.getTotal()));
+    return mechanisms.createAudit();
   }
 
   private static void crashCluster(LocalCluster cluster) throws IOException, InterruptedException {

@@ -38,7 +38,10 @@ final class Workload {
   private static final int BUCKET_COUNT = 24;
   private static final int NOTE_COUNT = 40;
   private static final int COUNTER_COUNT = 8;
-  private static final int LARGE_FILE_ROW_COUNT = 200_000;
+
+  /** Compaction would rewrite a smaller file instead of giving it a deletion vector. */
+  private static final int LARGE_FILE_ROW_COUNT = 640_000;
+
   private static final int MAX_LARGE_COMMIT_ROW_COUNT = 20_000;
   private static final long VALUE_BOUND = 1L << 39;
 
