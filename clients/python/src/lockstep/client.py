@@ -55,6 +55,8 @@ class Outcome:
 class QueryResult:
     version: int
     table: pa.Table
+    staleness_ms: int | None = None
+    """The age of the last confirmation, if the cluster could not confirm the latest version."""
 
 
 @dataclass
@@ -326,8 +328,13 @@ class Client:
         min_version: int | None = None,
         tag: str | None = None,
         timestamp: datetime.datetime | None = None,
+        max_staleness_ms: int | None = None,
     ) -> QueryResult:
-        """Runs one statement at the latest version, or at the one that a selector names."""
+        """Runs one statement at the latest version, or at the one that a selector names.
+
+        If the cluster cannot confirm the latest version, the statement may read one that was the
+        latest within ``max_staleness_ms``. The default is the token's limit.
+        """
         if timestamp is not None and timestamp.utcoffset() is None:
             raise ValueError(f"timestamp={timestamp} has no time zone")
         request = {
@@ -336,12 +343,18 @@ class Client:
             "min_version": min_version,
             "tag": tag,
             "timestamp": timestamp and timestamp.isoformat(),
+            "max_staleness_ms": max_staleness_ms,
         }
         body = json.dumps(_drop_none_values(request)).encode()
         response = self._transport.send_request(
             "POST", "/v1/query", [body], RESULT_HEADERS, read_table, guess_dataset(sql)
         )
-        return QueryResult(int(response.headers["Lockstep-Version"]), response.body)
+        staleness_ms = response.headers.get("Lockstep-Staleness-Ms")
+        return QueryResult(
+            int(response.headers["Lockstep-Version"]),
+            response.body,
+            None if staleness_ms is None else int(staleness_ms),
+        )
 
     def open_snapshot(self) -> Snapshot:
         """Returns the latest version, which stays readable for the retention period."""

@@ -2,6 +2,7 @@ package dev.lockstep.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -30,24 +31,37 @@ public final class Query {
   }
 
   public Query atVersion(long version) {
-    return new Query(copyStatements().put("version", version));
+    return new Query(copyWithoutSelector().put("version", version));
   }
 
   /** Reads {@code version} or a later one, which is cheaper than reading the latest. */
   public Query atMinVersion(long version) {
-    return new Query(copyStatements().put("min_version", version));
+    return new Query(copyWithoutSelector().put("min_version", version));
   }
 
   public Query atTag(String tag) {
-    return new Query(copyStatements().put("tag", tag));
+    return new Query(copyWithoutSelector().put("tag", tag));
   }
 
   public Query atPin(String pin) {
-    return new Query(copyStatements().put("pin", pin));
+    return new Query(copyWithoutSelector().put("pin", pin));
   }
 
   public Query atTimestamp(Instant timestamp) {
-    return new Query(copyStatements().put("timestamp", timestamp.toString()));
+    return new Query(copyWithoutSelector().put("timestamp", timestamp.toString()));
+  }
+
+  /**
+   * Accepts a version that was the latest within {@code maxStaleness}, if the cluster cannot
+   * confirm the latest one. A tenant's token can only lower its own limit. A transaction ignores
+   * it.
+   */
+  public Query withMaxStaleness(Duration maxStaleness) {
+    return new Query(body.deepCopy().put("max_staleness_ms", maxStaleness.toMillis()));
+  }
+
+  private ObjectNode copyWithoutSelector() {
+    return body.deepCopy().retain("statements", "max_staleness_ms");
   }
 
   /** Returns a request body with the statements and no version selector. */

@@ -3,14 +3,19 @@ package dev.lockstep.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The results of the statements of one query, which all read {@code version}. */
-public record QueryResult(long version, List<StatementResult> results) {
+/**
+ * The results of the statements of one query, which all read {@code version}.
+ *
+ * @param staleness zero unless {@link Query#withMaxStaleness} or the token's limit was used
+ */
+public record QueryResult(long version, List<StatementResult> results, Duration staleness) {
   /** A result column and its SQL type. */
   public record ResultColumn(String name, String type) {}
 
@@ -34,7 +39,8 @@ public record QueryResult(long version, List<StatementResult> results) {
   static QueryResult fromJson(JsonNode response) {
     return new QueryResult(
         response.required("version").asLong(),
-        response.required("results").valueStream().map(QueryResult::decodeStatement).toList());
+        response.required("results").valueStream().map(QueryResult::decodeStatement).toList(),
+        Duration.ofMillis(response.path("staleness_ms").asLong()));
   }
 
   private static StatementResult decodeStatement(JsonNode result) {

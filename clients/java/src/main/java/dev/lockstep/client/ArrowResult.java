@@ -6,18 +6,25 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
-/** A streamed result. If the stream breaks off, {@code reader} throws instead of ending early. */
-public record ArrowResult(long version, ArrowReader reader) implements Closeable {
+/**
+ * A streamed result. If the stream breaks off, {@code reader} throws instead of ending early.
+ *
+ * @param staleness see {@link QueryResult}
+ */
+public record ArrowResult(long version, ArrowReader reader, Duration staleness)
+    implements Closeable {
   static ArrowResult open(Transport transport, Request request, BufferAllocator allocator) {
     HttpResponse<InputStream> response =
         transport.openStream(request, InputFormat.ARROW.getContentType());
     return new ArrowResult(
         response.headers().firstValueAsLong("Lockstep-Version").orElseThrow(),
-        new ArrowStreamReader(new TruncationCheck(response.body()), allocator));
+        new ArrowStreamReader(new TruncationCheck(response.body()), allocator),
+        Duration.ofMillis(response.headers().firstValueAsLong("Lockstep-Staleness-Ms").orElse(0)));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.lockstep.cluster.CatalogAccessCheck;
 import dev.lockstep.cluster.ImpairmentCheck;
 import dev.lockstep.cluster.ReachabilityCheck;
 import dev.lockstep.cluster.SequencerRpc;
+import dev.lockstep.cluster.SharedFaultCheck;
 import dev.lockstep.cluster.SharedStoreCheck;
 import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
@@ -66,6 +67,7 @@ import dev.lockstep.server.metrics.ComponentMetrics;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.ForwardedQueryHandler;
+import dev.lockstep.server.query.LatestVersionMonitor;
 import dev.lockstep.server.query.LocalExecutor;
 import dev.lockstep.server.query.QueryLog;
 import dev.lockstep.server.query.QueryService;
@@ -261,7 +263,7 @@ final class NodeAssembly {
     SnapshotResolver resolver =
         shutdown.add(SnapshotResolver.start(retention, commits, nodeCache, SCHEDULER));
     recoveryChecker.complete(new ExactConflictChecker(engine, resolver, Map.of(), SCHEDULER));
-    SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads), nodeCache);
+    SnapshotSource snapshots = createSnapshotSource(resolver, heads);
     Path uploadDirectory = createEmptyDirectory("uploads");
     TransactionManager transactions =
         new TransactionManager(
@@ -313,9 +315,15 @@ final class NodeAssembly {
         membership,
         reachability,
         new CatalogAccessCheck(catalog, membership, rpcServer, rpcClient),
+        new SharedFaultCheck(snapshots::canConfirmLatest, membership, rpcServer, rpcClient),
         backends,
         metrics,
         uploadDirectory);
+  }
+
+  private SnapshotSource createSnapshotSource(SnapshotResolver resolver, HeadTracker heads) {
+    LatestVersionMonitor monitor = shutdown.add(LatestVersionMonitor.start(heads, SCHEDULER));
+    return new SnapshotSource(resolver, followFeed(heads), nodeCache, monitor);
   }
 
   private BackupService startBackups(

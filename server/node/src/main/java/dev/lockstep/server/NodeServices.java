@@ -1,6 +1,7 @@
 package dev.lockstep.server;
 
 import dev.lockstep.cluster.CatalogAccessCheck;
+import dev.lockstep.cluster.SharedFaultCheck;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
@@ -53,6 +54,7 @@ public record NodeServices(
     Membership membership,
     ClusterPeers peers,
     CatalogAccessCheck catalogCheck,
+    SharedFaultCheck versionFaultCheck,
     Backends backends,
     NodeMetrics metrics,
     Path uploadDirectory) {

@@ -2,7 +2,9 @@ package dev.lockstep.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
@@ -18,6 +20,8 @@ import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,8 +32,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,7 @@ public final class TestCluster implements AutoCloseable {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final WitnessTransport witness = new LocalWitness(catalog);
   private volatile BooleanSupplier dataPutCondition = () -> true;
+  private volatile Predicate<String> putCondition = _ -> true;
   private volatile Predicate<String> readCondition = _ -> true;
   private final ObjectStore store =
       new ForwardingObjectStore(new InMemoryObjectStore()) {
@@ -52,6 +59,7 @@ public final class TestCluster implements AutoCloseable {
           if (key.endsWith(StagingPrefix.PACK_SUFFIX)) {
             waitUntil(dataPutCondition);
           }
+          waitUntil(() -> putCondition.test(key));
           super.putIfAbsent(key, content);
         }
 
@@ -67,6 +75,7 @@ public final class TestCluster implements AutoCloseable {
   private final List<CountingObjectStore> storeCounters = new ArrayList<>();
   private final List<RouteGroup> routeGroups = new ArrayList<>();
   private final Set<Integer> indexesWithFailingLookups = ConcurrentHashMap.newKeySet();
+  private volatile IntPredicate isCutFromCatalog = _ -> false;
   private final Path directory;
   private NodeConfig.Tuning tuning = NodeConfig.Tuning.EMBEDDED;
   private boolean joinsOnStandby;
@@ -150,8 +159,8 @@ public final class TestCluster implements AutoCloseable {
         Node.start(
             config,
             new Backends(
-                catalog.openSession(),
-                witness,
+                guardCatalogAccess(Catalog.class, catalog.openSession(), nodeIndex),
+                guardCatalogAccess(WitnessTransport.class, witness, nodeIndex),
                 counter,
                 List.of(),
                 "us-east-1",
@@ -167,6 +176,44 @@ public final class TestCluster implements AutoCloseable {
     nodes.add(node);
     storeCounters.add(counter);
     return new TestClient(client, node.getUrl(), ADMIN_TOKEN);
+  }
+
+  private <T> T guardCatalogAccess(Class<T> type, T delegate, int nodeIndex) {
+    return Reflection.newProxy(
+        type,
+        (_, method, arguments) -> {
+          if (isCutFromCatalog.test(nodeIndex) && method.getName().equals("sendRequest")) {
+            return CompletableFuture.failedFuture(new IOException("injected failure"));
+          }
+          checkReachable(
+              !isCutFromCatalog.test(nodeIndex)
+                  || !method.getName().matches("(read|list|transact).*"));
+          try {
+            return method.invoke(delegate, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private static void checkReachable(boolean isReachable) {
+    if (!isReachable) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, "injected failure");
+    }
+  }
+
+  /** Makes the catalog and its witness fail on exactly the nodes whose index passes the test. */
+  void failCatalog(IntPredicate nodeIndexTest) {
+    isCutFromCatalog = nodeIndexTest;
+  }
+
+  /** Makes each PUT wait until {@code condition} holds for its key. */
+  void delayPutsUntil(Predicate<String> condition) {
+    putCondition = condition;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
   }
 
   /** Starts a node that advertises a loopback address on which it does not listen. */
@@ -226,6 +273,8 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    isCutFromCatalog = _ -> false;
+    putCondition = _ -> true;
     nodes.reversed().forEach(Node::close);
     httpClient.shutdownNow();
   }

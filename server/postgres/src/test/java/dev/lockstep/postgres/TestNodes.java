@@ -57,6 +57,9 @@ final class TestNodes implements AutoCloseable {
   /** Makes the catalog refuse reads of the retention record. */
   volatile boolean isRetentionUnavailable;
 
+  /** Makes the catalog refuse all requests. */
+  volatile boolean isCatalogUnavailable;
+
   TestNodes(Path directory) {
     this.directory = directory;
   }
@@ -108,9 +111,10 @@ final class TestNodes implements AutoCloseable {
     return Reflection.newProxy(
         Catalog.class,
         (_, method, arguments) -> {
-          if (isRetentionUnavailable
-              && method.getName().equals("read")
-              && arguments[0].equals(Retention.PATH)) {
+          if ((isCatalogUnavailable && method.getName().matches("(read|list|transact).*"))
+              || (isRetentionUnavailable
+                  && method.getName().equals("read")
+                  && arguments[0].equals(Retention.PATH))) {
             throw new LockstepException(ErrorCode.UNAVAILABLE, "injected catalog failure");
           }
           try {

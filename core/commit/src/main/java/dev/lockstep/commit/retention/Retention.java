@@ -64,6 +64,7 @@ public final class Retention {
   private final Catalog catalog;
   private final ObjectStore store;
   private final HeadTracker heads;
+  private final ClosedTimes closedTimes;
   private final RetentionPolicy initialPolicy;
   private final Scheduler scheduler;
   private volatile @Nullable Confirmed confirmed;
@@ -88,6 +89,7 @@ public final class Retention {
     this.catalog = catalog;
     this.store = store;
     this.heads = heads;
+    this.closedTimes = new ClosedTimes(catalog, store, heads);
     this.initialPolicy = initialPolicy;
     this.scheduler = scheduler;
   }
@@ -122,7 +124,26 @@ public final class Retention {
           nodePolicy.period(),
           policy.period());
     }
+    retention.closedTimes.adoptStoredTimes();
     return retention;
+  }
+
+  ClosedTimes getClosedTimes() {
+    return closedTimes;
+  }
+
+  /** Returns whether {@code version} was retained when this node last read the record. */
+  boolean wasRetained(long version) {
+    return requireNonNull(confirmed).record.retained().contains(version);
+  }
+
+  /** Returns the version of {@code tag} when this node last read the record. Does no I/O. */
+  Optional<StaleVersion> findCachedTag(String tag) {
+    Confirmed cached = requireNonNull(confirmed);
+    RetentionSettings settings = cached.record.settings();
+    return Optional.ofNullable(settings.tags().get(tag))
+        .filter(_ -> settings.isBackedUp())
+        .map(version -> new StaleVersion(version, scheduler.getElapsedSince(cached.nanos)));
   }
 
   /** Returns the policy that this node read last, or the default if the warehouse has none. */

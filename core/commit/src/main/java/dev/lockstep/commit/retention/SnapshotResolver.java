@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -46,13 +47,14 @@ public final class SnapshotResolver implements AutoCloseable {
   private final NodeReader reader;
   private final Scheduler scheduler;
   private final Set<VersionLease> leases = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isBackingUp = new AtomicBoolean();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private SnapshotResolver(
       Retention retention, CommitService commits, NodeReader reader, Scheduler scheduler) {
     this.retention = retention;
     this.heads = commits.getHeadTracker();
-    this.timestamps = new TimestampResolver(commits, reader, scheduler);
+    this.timestamps = new TimestampResolver(commits, retention.getClosedTimes(), reader, scheduler);
     this.candidateLoader = commits.getCandidateLoader();
     this.reader = reader;
     this.scheduler = scheduler;
@@ -72,6 +74,46 @@ public final class SnapshotResolver implements AutoCloseable {
       case VersionSelector.Latest _ -> openConfirmed(heads.readLatest());
       case VersionSelector.AtLeast(long version) -> openConfirmed(getRecentPointer(version));
       default -> openVersion(findVersion(selector));
+    };
+  }
+
+  /**
+   * Opens a snapshot without the catalog and the witnesses, and so without a pin. Empty unless this
+   * node has confirmed within {@code maxStaleness} what {@code selector} depends on.
+   */
+  public Optional<SnapshotLease> openStale(VersionSelector selector, Duration maxStaleness) {
+    HeadTracker.CachedHead head = heads.findCachedHead().orElse(null);
+    if (head == null) {
+      return Optional.empty();
+    }
+    return findStaleVersion(selector, head)
+        .filter(stale -> stale.age().compareTo(maxStaleness) <= 0)
+        .filter(stale -> stale.version() <= head.pointer().version())
+        .filter(stale -> retention.wasRetained(stale.version()))
+        .map(
+            stale ->
+                new SnapshotLease(
+                    openAt(head.pointer(), stale.version()),
+                    holdVersions(VersionSet.of(stale.version()), stale.age()),
+                    stale.age()));
+  }
+
+  private Optional<StaleVersion> findStaleVersion(
+      VersionSelector selector, HeadTracker.CachedHead head) {
+    Duration age = scheduler.getElapsedSince(head.confirmedAtNanos());
+    long latestVersion = head.pointer().version();
+    return switch (selector) {
+      case VersionSelector.Latest _ -> Optional.of(new StaleVersion(latestVersion, age));
+      case VersionSelector.AtLeast(long version) ->
+          Optional.of(new StaleVersion(Math.max(version, latestVersion), age));
+      case VersionSelector.Exact(long version) -> Optional.of(new StaleVersion(version, age));
+      case VersionSelector.Pinned(String id) ->
+          Optional.of(new StaleVersion(Pin.parse(id).version(), age));
+      case VersionSelector.Tagged(String tag) -> retention.findCachedTag(tag);
+      case VersionSelector.AsOf(Instant timestamp) ->
+          timestamps.findKnownVersion(Head.read(reader, head.pointer()), timestamp).stream()
+              .mapToObj(version -> new StaleVersion(version, age))
+              .findFirst();
     };
   }
 
@@ -297,7 +339,7 @@ public final class SnapshotResolver implements AutoCloseable {
     while (waitForRenewal()) {
       try {
         // Fresh confirmations let pinned and min_version reads continue through a catalog failover.
-        heads.readLatest();
+        long latestVersion = heads.readLatest().version();
         VersionSet retained = retention.readRetainedVersions();
         Duration interval = getRenewalInterval(retention.getPolicy());
         List<VersionSet> inUse =
@@ -309,15 +351,32 @@ public final class SnapshotResolver implements AutoCloseable {
         if (!inUse.isEmpty()) {
           retention.pin(VersionSet.union(inUse));
         }
+        startBackupOfClosedTimes(latestVersion, retained);
       } catch (RuntimeException e) {
         LOG.warn("cannot renew snapshot leases: {}", e.toString());
       }
     }
   }
 
+  /** Concurrent, because an outage of the store must not delay the renewals. */
+  private void startBackupOfClosedTimes(long latestVersion, VersionSet retained) {
+    if (isBackingUp.compareAndSet(false, true)) {
+      scheduler.execute(
+          () -> {
+            try {
+              retention.getClosedTimes().updateBackups(latestVersion, retained);
+            } catch (RuntimeException e) {
+              LOG.debug("cannot back up the closed times", e);
+            } finally {
+              isBackingUp.set(false);
+            }
+          });
+    }
+  }
+
   /**
-   * Waits for one renewal interval, or a change of the period or the connection. Returns false once
-   * closed.
+   * Waits for one renewal interval, a change of the period or the connection, or a closed time to
+   * store. Returns false once closed.
    */
   private boolean waitForRenewal() {
     RetentionPolicy policy = retention.getPolicy();
@@ -327,7 +386,9 @@ public final class SnapshotResolver implements AutoCloseable {
         return false;
       }
       try {
-        if (!retention.readPolicyStale().equals(policy) || retention.hasReconnected()) {
+        if (!retention.readPolicyStale().equals(policy)
+            || retention.hasReconnected()
+            || retention.getClosedTimes().hasUnstoredTime()) {
           return true;
         }
       } catch (LockstepException _) {

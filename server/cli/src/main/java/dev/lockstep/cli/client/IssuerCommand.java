@@ -64,12 +64,20 @@ public final class IssuerCommand {
         description = "How long a JWT may be valid. Default: 1h.")
     private @Nullable Duration maxLifetime;
 
+    @Option(
+        names = "--max-staleness",
+        paramLabel = "DURATION",
+        description =
+            "How old a version its tenants' queries accept while the catalog is down. Default: none.")
+    private Duration maxStaleness = Duration.ZERO;
+
     ObjectNode createRequest() throws IOException {
       ObjectNode request =
           ApiClient.JSON
               .createObjectNode()
               .put("name", name)
               .put("audience", audience)
+              .put("max_staleness_ms", maxStaleness.toMillis())
               .putPOJO("read", readDatasets)
               .put(
                   "max_lifetime_ms",

@@ -1,6 +1,7 @@
 package dev.lockstep.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,13 @@ public final class TokenCommand {
         description = "When it becomes invalid, such as 2030-01-31T00:00:00Z.")
     private @Nullable String expiresAt;
 
+    @Option(
+        names = "--max-staleness",
+        paramLabel = "DURATION",
+        description =
+            "How old a version its queries accept while the catalog is down. Default: none.")
+    private Duration maxStaleness = Duration.ZERO;
+
     @Override
     void runCommand(ApiClient client) {
       ObjectNode request =
@@ -74,6 +82,7 @@ public final class TokenCommand {
               .put("name", name)
               .put("admin", isAdmin)
               .put("principal", principal)
+              .put("max_staleness_ms", maxStaleness.toMillis())
               .put("expires_at", expiresAt);
       if (!claims.isEmpty()) {
         request.putPOJO("claims", claims);

@@ -68,6 +68,7 @@ final class IssuerApi {
         .put("audience", issuer.audience())
         .putPOJO("read", issuer.read())
         .put("max_lifetime_ms", issuer.maxLifetime().toMillis())
+        .put("max_staleness_ms", issuer.maxStaleness().toMillis())
         .put("disabled", issuer.disabled())
         .putPOJO("public_keys", issuer.publicKeys());
   }
@@ -78,6 +79,7 @@ final class IssuerApi {
     private String audience = "lockstep";
     private List<String> read = List.of();
     private Duration maxLifetime = Duration.ofHours(1);
+    private Duration maxStaleness = Duration.ZERO;
 
     IssuerFields(String defaultName) {
       this.name = defaultName;
@@ -93,10 +95,13 @@ final class IssuerApi {
               case "read" -> read = reader.readStrings();
               case "max_lifetime_ms" ->
                   maxLifetime = Duration.ofMillis(reader.readNonNegativeLong());
+              case "max_staleness_ms" ->
+                  maxStaleness = Duration.ofMillis(reader.readNonNegativeLong());
               default -> throw reader.createUnknownFieldError();
             }
           });
-      return new Issuer(name, publicKeys, audience, read, maxLifetime, /* disabled= */ false);
+      return new Issuer(
+          name, publicKeys, audience, read, maxLifetime, maxStaleness, /* disabled= */ false);
     }
   }
 }

@@ -104,7 +104,11 @@ final class OperationsApi {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE, "the node cannot read the catalog, but others can");
     }
-    services.commits().getHeadTracker().readLatest();
+    if (services.versionFaultCheck().hasOwnFault()) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the node cannot confirm the latest version, and others can or are out of its reach");
+    }
     getHealth(exchange);
   }
 

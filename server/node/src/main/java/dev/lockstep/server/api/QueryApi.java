@@ -38,6 +38,7 @@ import java.util.Optional;
 final class QueryApi {
   private static final String ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream";
   private static final String VERSION = "Lockstep-Version";
+  private static final String STALENESS = "Lockstep-Staleness-Ms";
   private static final String PREFERRED_NODES = "Lockstep-Preferred-Nodes";
 
   private final NodeServices services;
@@ -57,7 +58,10 @@ final class QueryApi {
     QueryFields fields = exchange.parseBody(QueryFields::readQuery);
     VersionSelector selector = fields.getSelector();
     Caller caller =
-        new Caller(exchange.getPrincipal(), exchange.monitorConnection(), new Cancellation());
+        new Caller(
+            fields.applyMaxStaleness(exchange.getPrincipal()),
+            exchange.monitorConnection(),
+            new Cancellation());
     Optional<CommitFields> pending = fields.findPending();
     if (pending.isPresent()) {
       queryPendingWrites(exchange, caller, fields, pending.get());
@@ -149,6 +153,8 @@ final class QueryApi {
                   caller.cancellation()));
       try (Page page = openPage(exchange, caller, request)) {
         exchange.setHeader(VERSION, Long.toString(page.getVersion()));
+        page.findStalenessMillis()
+            .ifPresent(millis -> exchange.setHeader(STALENESS, Long.toString(millis)));
         page.writeResults(output);
       } catch (LockstepException e) {
         if (output.getCount() == 0 || !StreamErrors.isRequested(exchange)) {

@@ -3,6 +3,7 @@ package dev.lockstep.server.api;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.proto.ResultFormat;
@@ -25,6 +26,7 @@ final class QueryFields {
   private List<SqlStatement> statements = List.of();
   private @Nullable String dataset;
   private @Nullable Duration timeout;
+  private @Nullable Duration maxStaleness;
   private @Nullable CommitFields pending;
 
   private QueryFields() {}
@@ -58,6 +60,11 @@ final class QueryFields {
     return merged;
   }
 
+  /** Pending writes are applied to the version that they name, so such a read is never stale. */
+  Principal applyMaxStaleness(Principal principal) {
+    return principal.requestStaleness(pending == null ? maxStaleness : Duration.ZERO);
+  }
+
   QueryRequest toRequest(ReadSource source, ResultFormat format) {
     return new QueryRequest(
         statements, source, format, dataset, timeout, ExpectedSchemas.NONE, /* now= */ null);
@@ -74,6 +81,7 @@ final class QueryFields {
       case "sql", "parameters" -> shorthand.readField(name, reader);
       case "dataset" -> dataset = reader.readString();
       case "timeout_ms" -> timeout = Duration.ofMillis(reader.readNonNegativeLong());
+      case "max_staleness_ms" -> maxStaleness = Duration.ofMillis(reader.readNonNegativeLong());
       case "pending" -> pending = CommitFields.readPending(reader);
       default -> selector.readField(name, reader);
     }

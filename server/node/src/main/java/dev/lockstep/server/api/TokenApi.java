@@ -15,6 +15,7 @@ import dev.lockstep.server.json.Json;
 import dev.lockstep.server.json.JsonReader;
 import dev.lockstep.server.query.SnapshotSource;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,9 @@ final class TokenApi {
     if (info.grants().hasClaims()) {
       token.putPOJO("claims", info.grants().claims());
     }
+    if (info.grants().maxStaleness().isPositive()) {
+      token.put("max_staleness_ms", info.grants().maxStaleness().toMillis());
+    }
     if (info.expiresAt() != null) {
       token.put("expires_at", info.expiresAt().toString());
     }
@@ -117,13 +121,15 @@ final class TokenApi {
     private @Nullable Map<String, String> claims;
     private @Nullable Instant expiresAt;
     private @Nullable List<String> read;
+    private Duration maxStaleness = Duration.ZERO;
     private List<String> write = List.of();
     private List<String> importPrefixes = List.of();
 
     Grants toGrants() {
       Grants grants =
           new Grants(admin, Set.copyOf(read == null ? List.of() : read), Set.copyOf(write))
-              .withImportPrefixes(importPrefixes);
+              .withImportPrefixes(importPrefixes)
+              .withMaxStaleness(maxStaleness);
       if (claims != null) {
         grants = grants.withClaims(claims);
       }
@@ -140,6 +146,8 @@ final class TokenApi {
               case "principal" -> principal = reader.readString();
               case "claims" -> claims = reader.readStringMap();
               case "expires_at" -> expiresAt = reader.readTimestamp();
+              case "max_staleness_ms" ->
+                  maxStaleness = Duration.ofMillis(reader.readNonNegativeLong());
               case "admin" -> admin = reader.readBoolean();
               case "read" -> read = reader.readStrings();
               case "write" -> write = reader.readStrings();

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,17 @@ import org.slf4j.LoggerFactory;
  * of the catalog can undo a change. See journal/access-log.md.
  */
 public final class AccessLog implements AutoCloseable {
-  /** How long a node that is cut off from the catalog keeps using its state. */
+  /** How long a node that is cut off from the catalog and the store keeps using its state. */
   static final Duration MAX_STATE_AGE = Duration.ofSeconds(30);
 
   static final int SNAPSHOT_INTERVAL = 128;
 
   private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  /** A read of the catalog that takes longer is joined by one of the store. */
+  private static final Duration STORE_REFRESH_DELAY = Duration.ofSeconds(1);
+
   private static final int MAX_APPEND_ATTEMPTS = 100;
 
   /**
@@ -72,6 +77,7 @@ public final class AccessLog implements AutoCloseable {
   private final MonotonicClock clock;
   private final AtomicReference<AccessState> state = new AtomicReference<>(AccessState.EMPTY);
   private final Batcher<Boolean> refreshes = new Batcher<>(_ -> refreshState());
+  private final Batcher<Boolean> storeRefreshes = new Batcher<>(_ -> refreshFromStore());
   private final Batcher<Boolean> notifications = new Batcher<>(_ -> handleNotification());
   private final Batcher<Update> updates = new Batcher<>(this::writeUpdates);
   private final Batcher<PendingRevocation> announcements = new Batcher<>(this::announceRevocations);
@@ -81,6 +87,9 @@ public final class AccessLog implements AutoCloseable {
   private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
   private final Catalog.Subscription subscription;
   private volatile boolean isClosed;
+
+  /** The last entry that the catalog has named. A store without it confirms nothing. */
+  private final AtomicLong announcedSequence = new AtomicLong();
 
   /** The state has every change that was acknowledged before this time. */
   private volatile long confirmedNanos;
@@ -154,7 +163,7 @@ public final class AccessLog implements AutoCloseable {
   /** Returns the state in memory. Blocks only if it is older than {@link #MAX_STATE_AGE}. */
   AccessState getRecentState() {
     if (clock.hasElapsed(confirmedNanos, MAX_STATE_AGE)) {
-      return readLatest();
+      return confirmState();
     }
     refreshIfDue();
     return getState();
@@ -169,7 +178,56 @@ public final class AccessLog implements AutoCloseable {
   private void refreshIfDue() {
     if (clock.hasElapsed(confirmedNanos, REFRESH_INTERVAL)
         && isRefreshing.compareAndSet(false, true)) {
-      var _ = refreshes.submitRequest(true).whenComplete((_, _) -> isRefreshing.set(false));
+      var _ = startConfirmation().whenComplete((_, _) -> isRefreshing.set(false));
+    }
+  }
+
+  /** Like {@link #readLatest}, but also succeeds if only the store answers. */
+  AccessState confirmState() {
+    Futures.await(startConfirmation());
+    return getState();
+  }
+
+  /** Completes with the first source that succeeds, or else with the failure of the catalog. */
+  private CompletableFuture<?> startConfirmation() {
+    CompletableFuture<?> catalogRefresh = refreshes.submitRequest(true);
+    CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+    var _ = catalogRefresh.thenRun(() -> confirmation.complete(true));
+    var _ =
+        catalogRefresh
+            .handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, STORE_REFRESH_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .thenCompose(
+                isConfirmed ->
+                    isConfirmed || checkedConnectionId.isEmpty()
+                        ? catalogRefresh.thenRun(() -> {})
+                        : storeRefreshes.submitRequest(true).thenRun(() -> {}))
+            .exceptionallyCompose(_ -> catalogRefresh.thenRun(() -> {}))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    confirmation.complete(true);
+                  } else {
+                    confirmation.completeExceptionally(failure);
+                  }
+                });
+    return confirmation;
+  }
+
+  /**
+   * Only the catalog has the revocations that the store has refused, so the store counts only while
+   * it accepts writes. Other nodes then store those revocations within a refresh interval.
+   */
+  private void refreshFromStore() {
+    long startNanos = clock.getNanos();
+    objects.checkWritable();
+    advanceState(objects.readUpTo(objects.readLatest(getState()), announcedSequence.get()));
+    recordConfirmation(startNanos);
+  }
+
+  private synchronized void recordConfirmation(long startNanos) {
+    if (startNanos - confirmedNanos > 0) {
+      confirmedNanos = startNanos;
     }
   }
 
@@ -321,6 +379,7 @@ public final class AccessLog implements AutoCloseable {
   private void refreshState() {
     long startNanos = clock.getNanos();
     AccessEntry pointer = AccessPointer.parseEntry(catalog.read(AccessPointer.PATH));
+    announcedSequence.accumulateAndGet(pointer.getSequence(), Math::max);
     // Between two connections, the catalog may have restarted from old disks.
     OptionalLong connectionId = OptionalLong.of(catalog.getConnectionId());
     if (!connectionId.equals(checkedConnectionId)) {
@@ -336,7 +395,7 @@ public final class AccessLog implements AutoCloseable {
       var _ = notifications.submitRequest(true);
     }
     followPointer(pointer);
-    confirmedNanos = startNanos;
+    recordConfirmation(startNanos);
     storePendingRevocations();
   }
 
@@ -378,6 +437,7 @@ public final class AccessLog implements AutoCloseable {
   }
 
   private void followPointer(AccessEntry pointer) {
+    announcedSequence.accumulateAndGet(pointer.getSequence(), Math::max);
     pendingRevocations.addRevocations(pointer);
     scheduleRevocationRetry();
     AccessState current = getState();

@@ -8,6 +8,7 @@ import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ import java.util.stream.LongStream;
 final class AccessObjects {
   private static final String ENTRY_PREFIX = "access/log/";
   private static final String SNAPSHOT_PREFIX = "access/snapshots/";
+  private static final String PROBE_PREFIX = "access/probes/";
   private static final Pattern SEQUENCE_PATTERN = Pattern.compile("[0-9a-f]{16}");
   private static final int MAX_CONCURRENT_READS = 32;
 
@@ -31,6 +33,13 @@ final class AccessObjects {
   /** Returns false if another entry has the sequence number of {@code entry}. */
   boolean tryWriteEntry(AccessEntry entry) {
     return tryWriteObject(ENTRY_PREFIX, entry);
+  }
+
+  /** Throws unless the store accepts a write. */
+  void checkWritable() {
+    String key = PROBE_PREFIX + UUID.randomUUID();
+    store.putIfAbsent(key, new byte[0]);
+    var _ = store.deleteObjects(List.of(key));
   }
 
   /** Stores {@code state}, and deletes the earlier snapshots. */

@@ -12,6 +12,7 @@ import dev.lockstep.query.Tenant;
 import dev.lockstep.server.proto.GrantsMessage;
 import dev.lockstep.storage.StoreLocation;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.stream.Collectors;
  * @param principal whose idempotency keys the token uses; empty for the shared ones
  * @param claims if there are any, the token is a tenant's, and reads only what policies allow
  * @param importPrefixes the directories from which it may import, if the node allows them too
+ * @param maxStaleness how old a version its queries accept if the latest cannot be confirmed
  */
 public record Grants(
     boolean admin,
@@ -39,8 +41,10 @@ public record Grants(
     Set<String> write,
     String principal,
     Map<String, String> claims,
-    Set<String> importPrefixes) {
+    Set<String> importPrefixes,
+    Duration maxStaleness) {
   private static final int MAX_CLAIMS_LENGTH = 4_096;
+  private static final Duration MAX_STALENESS = Duration.ofDays(1);
   static final Pattern PRINCIPAL_PATTERN = Pattern.compile("[a-z0-9_.-]{1,64}");
 
   public static final String ALL_DATASETS = "*";
@@ -55,7 +59,7 @@ public record Grants(
 
   /** Creates grants for the shared idempotency keys. */
   public Grants(boolean admin, Set<String> read, Set<String> write) {
-    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL, Map.of(), Set.of());
+    this(admin, read, write, ScopedKey.SHARED_PRINCIPAL, Map.of(), Set.of(), Duration.ZERO);
   }
 
   /**
@@ -68,7 +72,7 @@ public record Grants(
           ErrorCode.INVALID_REQUEST,
           "principal must have 1 to 64 ASCII letters, digits, '_', '.' or '-'");
     }
-    return new Grants(admin, read, write, normalized, claims, importPrefixes);
+    return new Grants(admin, read, write, normalized, claims, importPrefixes, maxStaleness);
   }
 
   /** Empty {@code newClaims} are refused, because the token would then ignore all policies. */
@@ -86,7 +90,20 @@ public record Grants(
           "claims must be valid Unicode, of at most MAX_CLAIMS_LENGTH=%d characters"
               .formatted(MAX_CLAIMS_LENGTH));
     }
-    return new Grants(admin, read, write, principal, newClaims, importPrefixes);
+    return new Grants(admin, read, write, principal, newClaims, importPrefixes, maxStaleness);
+  }
+
+  public Grants withMaxStaleness(Duration newMaxStaleness) {
+    checkMaxStaleness(newMaxStaleness);
+    return new Grants(admin, read, write, principal, claims, importPrefixes, newMaxStaleness);
+  }
+
+  static void checkMaxStaleness(Duration maxStaleness) {
+    if (maxStaleness.compareTo(MAX_STALENESS) > 0) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "max_staleness_ms=%d exceeds 24 hours".formatted(maxStaleness.toMillis()));
+    }
   }
 
   public Grants withImportPrefixes(Collection<String> prefixes) {
@@ -98,7 +115,8 @@ public record Grants(
         claims,
         prefixes.stream()
             .map(prefix -> StoreLocation.parse(prefix).toString())
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        maxStaleness);
   }
 
   /** Returns whether the token may import {@code uri}, which has the scheme {@code s3}. */
@@ -124,7 +142,8 @@ public record Grants(
         Set.copyOf(message.getWriteList()),
         message.getPrincipal(),
         message.getClaimsMap(),
-        Set.copyOf(message.getImportPrefixesList()));
+        Set.copyOf(message.getImportPrefixesList()),
+        Duration.ofMillis(message.getMaxStalenessMillis()));
   }
 
   public GrantsMessage toMessage() {
@@ -135,6 +154,7 @@ public record Grants(
         .setPrincipal(principal)
         .putAllClaims(claims)
         .addAllImportPrefixes(importPrefixes)
+        .setMaxStalenessMillis(maxStaleness.toMillis())
         .build();
   }
 

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * @param name the claim {@code iss} of its JWTs
  * @param publicKeys in PEM; any of them may verify a JWT
  * @param read the datasets in which its tenants read what policies allow
+ * @param maxStaleness see {@link Grants}
  * @param disabled whether it comes from a backup, and no admin has enabled it yet
  */
 public record Issuer(
@@ -23,6 +24,7 @@ public record Issuer(
     String audience,
     List<String> read,
     Duration maxLifetime,
+    Duration maxStaleness,
     boolean disabled) {
   private static final int MAX_KEY_COUNT = 4;
   private static final Duration MAX_LIFETIME = Duration.ofDays(1);
@@ -50,6 +52,7 @@ public record Issuer(
     checkField(
         toChange().getSerializedSize() <= MAX_BYTES,
         "the issuer exceeds %d bytes".formatted(MAX_BYTES));
+    Grants.checkMaxStaleness(maxStaleness);
     var _ = parseKeys();
   }
 
@@ -65,14 +68,15 @@ public record Issuer(
    */
   List<IssuerKey> parseKeys() {
     byte[] settings =
-        new Issuer(name, List.of(), audience, read, maxLifetime, /* disabled= */ false)
+        new Issuer(
+                name, List.of(), audience, read, maxLifetime, maxStaleness, /* disabled= */ false)
             .toChange()
             .toByteArray();
     return publicKeys.stream().map(pem -> IssuerKey.parse(pem, settings)).toList();
   }
 
   Issuer withDisabled(boolean isDisabled) {
-    return new Issuer(name, publicKeys, audience, read, maxLifetime, isDisabled);
+    return new Issuer(name, publicKeys, audience, read, maxLifetime, maxStaleness, isDisabled);
   }
 
   static Issuer fromMessage(IssuerMessage message) {
@@ -82,6 +86,7 @@ public record Issuer(
         message.getAudience(),
         message.getReadList(),
         Duration.ofMillis(message.getMaxLifetimeMillis()),
+        Duration.ofMillis(message.getMaxStalenessMillis()),
         message.getDisabled());
   }
 
@@ -94,6 +99,7 @@ public record Issuer(
                 .setAudience(audience)
                 .addAllRead(read)
                 .setMaxLifetimeMillis(maxLifetime.toMillis())
+                .setMaxStalenessMillis(maxStaleness.toMillis())
                 .setDisabled(disabled))
         .build();
   }

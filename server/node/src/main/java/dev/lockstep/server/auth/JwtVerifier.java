@@ -99,7 +99,7 @@ final class JwtVerifier {
   void checkNotRevoked(JwtId id) {
     checkNotExpired(id.expiryEpochSecond());
     checkJwt(
-        hasKey(log.getRecentState(), id) || hasKey(log.readLatest(), id),
+        hasKey(log.getRecentState(), id) || hasKey(log.confirmState(), id),
         "is of an issuer that was deleted or changed");
   }
 
@@ -125,7 +125,7 @@ final class JwtVerifier {
     if (key.isEmpty()) {
       // Another node may just have added the key.
       long checkedSequence = state.sequence();
-      state = log.readLatest();
+      state = log.confirmState();
       key = state.sequence() == checkedSequence ? key : findSigningKey(state, name, jwt);
     }
     checkJwt(
@@ -195,7 +195,9 @@ final class JwtVerifier {
         !values.getOrDefault(Principal.TENANT_CLAIM, "").isEmpty(),
         "lacks a string or an integer in the claim 'tenant'");
     try {
-      return new Grants(false, Set.copyOf(issuer.read()), Set.of()).withClaims(values);
+      return new Grants(false, Set.copyOf(issuer.read()), Set.of())
+          .withClaims(values)
+          .withMaxStaleness(issuer.maxStaleness());
     } catch (LockstepException e) {
       throw new LockstepException(ErrorCode.UNAUTHENTICATED, "the JWT's " + e.getMessage(), e);
     }

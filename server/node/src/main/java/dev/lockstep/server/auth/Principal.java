@@ -1,6 +1,8 @@
 package dev.lockstep.server.auth;
 
 import dev.lockstep.transaction.workspace.DatasetRights;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated caller.
@@ -25,6 +27,20 @@ public record Principal(String tokenId, Grants grants, String tenantId) {
     return JwtId.isJwtId(tokenId)
         ? "issuer:" + JwtId.parse(tokenId).issuer() + " tenant:" + tenant
         : "tenant:" + tenant;
+  }
+
+  /**
+   * Returns this caller for a request that asks for {@code maxStaleness}, or for the token's if it
+   * is null. It also bounds the age of the policies, so a tenant can only lower it.
+   */
+  public Principal requestStaleness(@Nullable Duration maxStaleness) {
+    if (maxStaleness == null) {
+      return this;
+    }
+    Grants requested = grants.withMaxStaleness(maxStaleness);
+    return grants.hasClaims() && maxStaleness.compareTo(grants.maxStaleness()) > 0
+        ? this
+        : new Principal(tokenId, requested, tenantId);
   }
 
   public DatasetRights getDatasetRights() {

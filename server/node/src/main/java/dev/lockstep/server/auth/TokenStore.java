@@ -259,7 +259,7 @@ public final class TokenStore {
     if (token.isPresent() && !token.get().info().disabled()) {
       return token;
     }
-    AccessState latest = log.readLatest();
+    AccessState latest = log.confirmState();
     return latest.sequence() == recent.sequence() ? token : search.apply(latest);
   }
 

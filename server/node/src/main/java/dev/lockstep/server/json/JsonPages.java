@@ -6,6 +6,7 @@ import dev.lockstep.server.query.Page;
 import dev.lockstep.server.service.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Builds the response of {@code POST /v1/query}. It is sent only when the page is complete, so a
@@ -22,6 +23,10 @@ public final class JsonPages {
     json.writeRaw(",\"results\":");
     json.flush();
     page.writeResults(buffer);
+    OptionalLong stalenessMillis = page.findStalenessMillis();
+    if (stalenessMillis.isPresent()) {
+      json.writeNumberField("staleness_ms", stalenessMillis.getAsLong());
+    }
     json.writeStringField("node", page.getNodeName());
     json.writeObjectFieldStart("timing_ms");
     json.writeNumberField("snapshot", JsonResultWriter.convertToMillis(page.getSnapshotTime()));

@@ -156,7 +156,10 @@ public final class ForwardedQueryHandler {
 
     BatchOutput(PageSource page, ResponseSink<ResultBatch> sink, MemoryBudget.Lease memory) {
       this.memory = memory;
-      this.batch = ResultBatch.newBuilder().setSnapshotNanos(page.getSnapshotTime().toNanos());
+      this.batch =
+          ResultBatch.newBuilder()
+              .setSnapshotNanos(page.getSnapshotTime().toNanos())
+              .setStalenessNanos(page.getStaleness().toNanos());
       this.sink = sink;
       page.findUnconfirmedInput()
           .map(ForwardedQueries::encodeDataset)

@@ -182,7 +182,13 @@ public final class LocalExecutor {
             slotTimes.findLatency(shape).orElse(Duration.ZERO),
             SqlCost.estimateTime(request.getSqlLength()));
     Grants grants = caller.principal().grants();
-    Supplier<Snapshot> latest = Suppliers.memoize(() -> snapshots.readLatest(datasets));
+    Supplier<Snapshot> latest =
+        Suppliers.memoize(
+            () -> {
+              try (var opened = page.openSnapshot(new VersionSelector.Latest())) {
+                return opened.snapshot();
+              }
+            });
 
     try {
       // A cancelled page leaves its quota before it has
@@ -216,8 +222,7 @@ public final class LocalExecutor {
       QueryContext context =
           switch (request.source()) {
             case ReadSource.Selected(VersionSelector selector) -> {
-              var opened =
-                  checked.isPresent() ? checked.get() : snapshots.openSnapshot(selector, datasets);
+              var opened = checked.isPresent() ? checked.get() : page.openSnapshot(selector);
               page.cleanups.push(opened::close);
               yield QueryContext.of(
                   opened.snapshot(),

@@ -2,6 +2,7 @@ package dev.lockstep.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.commit.UnconfirmedSnapshot;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
@@ -59,6 +60,7 @@ final class LocalPage implements PageSource {
   /** Returns or throws the outcome of the first statement, if that has already run. */
   private @Nullable Supplier<ColumnarResult> speculativeOutcome;
 
+  private Duration staleness = Duration.ZERO;
   private @Nullable Dataset unconfirmedInput;
   private boolean isRefusedAfterStart;
   private int statementIndex;
@@ -95,11 +97,33 @@ final class LocalPage implements PageSource {
     return !caller.connection().equals(ReplicaWarmer.CONNECTION);
   }
 
+  /** Opens a version that the page depends on, within the staleness that its caller allows. */
+  SnapshotSource.OpenSnapshot openSnapshot(VersionSelector selector) {
+    return recordStaleness(executor.snapshots.openSnapshot(selector, datasets, getMaxStaleness()));
+  }
+
+  private Duration getMaxStaleness() {
+    return caller.principal().grants().maxStaleness();
+  }
+
+  private SnapshotSource.OpenSnapshot recordStaleness(SnapshotSource.OpenSnapshot opened) {
+    staleness = Comparators.max(staleness, opened.lease().getStaleness());
+    return opened;
+  }
+
+  @Override
+  public Duration getStaleness() {
+    return staleness;
+  }
+
   /** Runs the first statement on {@code recent}, and keeps its outcome if that is up to date. */
   void runSpeculatively(
       UnconfirmedSnapshot recent, Duration expectedTime, boolean isConfirmedByCaller) {
     admitPage(expectedTime);
-    try (var check = isConfirmedByCaller ? null : executor.snapshots.startVersionCheck(datasets)) {
+    try (var check =
+        isConfirmedByCaller
+            ? null
+            : executor.snapshots.startVersionCheck(datasets, getMaxStaleness())) {
       isVersionConfirmed = false;
       Supplier<ColumnarResult> outcome = computeOutcome(recent.getSnapshot());
       isVersionConfirmed = true;
@@ -118,8 +142,8 @@ final class LocalPage implements PageSource {
               .waitWithoutCore(
                   () ->
                       check == null
-                          ? executor.snapshots.openSnapshot(new VersionSelector.Latest(), datasets)
-                          : check.awaitSnapshot());
+                          ? openSnapshot(new VersionSelector.Latest())
+                          : recordStaleness(check.awaitSnapshot()));
       cleanups.push(latest::close);
       snapshotTime = MonotonicClock.SYSTEM.getElapsedSince(startNanos);
       setLatestSnapshot(latest.snapshot());

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class Page implements AutoCloseable {
   /** Returns the time to find and open the version. */
   public Duration getSnapshotTime() {
     return source.getSnapshotTime();
+  }
+
+  /** Returns how long ago the version or the policies were last confirmed, if that has failed. */
+  public OptionalLong findStalenessMillis() {
+    return SnapshotSource.toStalenessMillis(source.getStaleness());
   }
 
   /** Returns the time so far on this node, forwarding included. */

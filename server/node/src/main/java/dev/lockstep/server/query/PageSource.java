@@ -18,6 +18,9 @@ interface PageSource extends AutoCloseable {
 
   Duration getSnapshotTime();
 
+  /** Returns zero if the version and the policies are confirmed. */
+  Duration getStaleness();
+
   /**
    * Returns the dataset that the latest version must have for the result to be valid, if the
    * executing node has left the version check to the entry node. It then names no version.

@@ -473,7 +473,7 @@ public final class QueryService {
               target, stream, events, caller.cancellation(), router, executor.openLease(caller));
       calls.add(call);
       if (checksVersion && versionCheck == null) {
-        versionCheck = snapshots.startVersionCheck(datasets);
+        versionCheck = snapshots.startVersionCheck(datasets, Duration.ZERO);
       }
       return call;
     }

@@ -152,6 +152,11 @@ final class RemotePage implements PageSource {
   }
 
   @Override
+  public Duration getStaleness() {
+    return Duration.ofNanos(batch.getStalenessNanos());
+  }
+
+  @Override
   public void writeResults(OutputStream output) throws IOException {
     reserveBatches();
     do {

@@ -21,6 +21,9 @@ paths:
             Lockstep-Version:
               description: The version that an Arrow response reads.
               schema: {type: integer}
+            Lockstep-Staleness-Ms:
+              description: The `staleness_ms` of an Arrow response.
+              schema: {type: integer}
             Lockstep-Preferred-Nodes:
               description: Comma-separated URLs of the nodes that own the queried dataset.
               schema: {type: string}
@@ -955,6 +958,7 @@ components:
         statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
         dataset: {type: string, description: Resolves unqualified table names.}
         timeout_ms: {type: integer, description: For each statement.}
+        max_staleness_ms: {type: integer, description: "How old a version to accept if the latest cannot be confirmed. The default is the token's, which a tenant can only lower."}
         pending:
           $ref: "#/components/schemas/CommitRequest"
           description: Uncommitted operations that the statements see on top of `base_version`.
@@ -965,6 +969,7 @@ components:
       properties:
         version: {type: integer}
         node: {type: string, description: The node that executed the statements.}
+        staleness_ms: {type: integer, description: "Only if the latest version could not be confirmed: the age of the last confirmation."}
         timing_ms:
           type: object
           additionalProperties: false
@@ -1087,6 +1092,7 @@ components:
         audience: {type: string, default: lockstep}
         read: {type: array, minItems: 1, items: {type: string}, description: "Datasets, or `*`."}
         max_lifetime_ms: {type: integer, default: 3600000}
+        max_staleness_ms: {type: integer, default: 0}
         disabled: {type: boolean, readOnly: true, description: True for an issuer from a backup until it is enabled.}
     Quota:
       type: object
@@ -1118,6 +1124,7 @@ components:
           additionalProperties: {type: string}
           description: Makes it a tenant's token, which can only query the rows that policies allow. `read` then defaults to `*`.
         expires_at: {type: string, format: date-time}
+        max_staleness_ms: {type: integer, description: How old a version its queries accept if the latest cannot be confirmed.}
         disabled: {type: boolean, readOnly: true, description: True for a token from a backup until it is enabled.}
         token: {type: string, readOnly: true}
     Error:

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
@@ -51,6 +52,7 @@ class AccessLogTest {
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final InMemoryObjectStore objects = new InMemoryObjectStore(/* pageSize= */ 50);
   private final AtomicBoolean losesPutResponse = new AtomicBoolean();
+  private final AtomicBoolean failsPuts = new AtomicBoolean();
   private final AtomicBoolean failsGets = new AtomicBoolean();
   private final List<Thread> putThreads = new CopyOnWriteArrayList<>();
   private final AtomicReference<Runnable> nextSentinelListener = new AtomicReference<>(() -> {});
@@ -60,6 +62,7 @@ class AccessLogTest {
           new ForwardingObjectStore(objects) {
             @Override
             public void putIfAbsent(String key, byte[] content) {
+              failIf(failsPuts.get());
               putThreads.add(Thread.currentThread());
               super.putIfAbsent(key, content);
               failIf(key.startsWith("access/log/") && losesPutResponse.getAndSet(false));
@@ -277,6 +280,37 @@ class AccessLogTest {
     assertAccepted(other, kept.token());
     assertRefused(other, revoked.token(), ErrorCode.UNAUTHENTICATED);
     assertThat(store.getRequestCount()).isZero();
+  }
+
+  @Test
+  void followsTheStoreWithoutTheCatalogWhileItAcceptsWrites() {
+    TokenStore node = startNode();
+    TokenStore.IssuedToken kept = createToken(node);
+    TokenStore.IssuedToken revoked = createToken(node);
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    AccessLog log =
+        createLog(
+            Reflection.newProxy(
+                Catalog.class,
+                (_, method, arguments) -> {
+                  failIf(isCutOff.get());
+                  return method.invoke(catalog, arguments);
+                }),
+            "store");
+    log.close();
+    TokenStore partitioned = openTokens(log);
+    isCutOff.set(true);
+    node.revokeToken(ADMIN, revoked.info().id());
+
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+
+    assertRefused(partitioned, revoked.token(), ErrorCode.UNAUTHENTICATED);
+    assertAccepted(partitioned, kept.token());
+
+    // Only the catalog would have a revocation that the store has refused.
+    failsPuts.set(true);
+    nanos.addAndGet(AccessLog.MAX_STATE_AGE.toNanos());
+    assertRefused(partitioned, kept.token(), ErrorCode.UNAVAILABLE);
   }
 
   @Test

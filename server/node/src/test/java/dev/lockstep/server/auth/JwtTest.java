@@ -526,6 +526,7 @@ class JwtTest {
         "lockstep",
         List.of(dataset),
         Duration.ofMinutes(15),
+        Duration.ZERO,
         false);
   }
 

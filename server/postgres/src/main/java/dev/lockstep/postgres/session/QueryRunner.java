@@ -20,6 +20,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.StatementDescription;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
+import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.query.Caller;
@@ -184,6 +185,9 @@ final class QueryRunner {
               () -> services.admission().getShare(principal),
               () -> {
                 Page page = services.queries().openPage(caller, request);
+                if (source instanceof ReadSource.Selected(VersionSelector selector)) {
+                  recordStaleness(selector, page);
+                }
                 block.adoptVersion(page);
                 settings.recordVersion(Setting.READ_VERSION, page.getVersion());
                 return new Rows(page.readColumns(), page::readRow, page::close)
@@ -195,8 +199,19 @@ final class QueryRunner {
     }
   }
 
+  private void recordStaleness(VersionSelector selector, Page page) {
+    try {
+      settings.checkOwnCommits(selector, page.getVersion());
+    } catch (LockstepException e) {
+      page.close();
+      throw e;
+    }
+    settings.recordStaleness(page.findStalenessMillis());
+  }
+
   Caller createCaller(Cancellation cancellation) {
-    return new Caller(principal, connection, cancellation, systemQueries.processId());
+    return new Caller(
+        settings.applyMaxStaleness(principal), connection, cancellation, systemQueries.processId());
   }
 
   /** Returns {@code sql} with the session state that determines its meaning. */
@@ -462,18 +477,25 @@ final class QueryRunner {
 
     @Override
     public QueryContext get() {
+      Grants grants = settings.applyMaxStaleness(principal).grants();
       if (opened == null) {
-        opened = services.snapshots().openSnapshot(selector, statement.guessDatasets());
+        opened =
+            services
+                .snapshots()
+                .openSnapshot(selector, statement.guessDatasets(), grants.maxStaleness());
       }
+      settings.checkOwnCommits(selector, opened.snapshot().getVersion());
       return configureContext(
-          QueryContext.of(
-              opened.snapshot(), services.snapshots().createAccessPolicy(principal.grants())),
+          QueryContext.of(opened.snapshot(), services.snapshots().createAccessPolicy(grants)),
           cancellation);
     }
 
     /** A retry reads the version that its translation has seen, so its schemas match. */
     ReadSource getReadSource() {
       boolean isRetry = pageCount++ > 0;
+      if (opened != null) {
+        settings.recordStaleness(opened.findStalenessMillis());
+      }
       return isRetry && opened != null
           ? new ReadSource.Leased(
               opened.snapshot().getVersion(), opened.snapshot().getRootRef(), null)

@@ -26,6 +26,8 @@ enum Setting {
   MIN_VERSION("lockstep.min_version", "", Syntax.VERSION),
   TAG("lockstep.tag", "", Syntax.TEXT),
   TIMESTAMP("lockstep.timestamp", "", Syntax.TIMESTAMP),
+  MAX_STALENESS("lockstep.max_staleness", "", Syntax.OPTIONAL_DURATION),
+  STALENESS("lockstep.staleness_ms", "", Syntax.READ_ONLY),
   SNAPSHOT_READS("lockstep.snapshot_reads", "off", Syntax.BOOLEAN),
   IDEMPOTENCY_KEY("lockstep.idempotency_key", "", Syntax.TEXT),
   COMMIT_MESSAGE("lockstep.commit_message", "", Syntax.TEXT),
@@ -96,6 +98,7 @@ enum Setting {
     BOOLEAN,
     VERSION,
     DURATION,
+    OPTIONAL_DURATION,
     TIMESTAMP,
     TIME_ZONE,
     FLOAT_DIGITS,
@@ -157,6 +160,7 @@ enum Setting {
         yield Ascii.equalsIgnoreCase(value, "latest") ? "" : value;
       }
       case DURATION -> Long.toString(parseMillis(value));
+      case OPTIONAL_DURATION -> value.isEmpty() ? value : Long.toString(parseMillis(value));
       case TIMESTAMP -> value.isEmpty() ? value : parseTimestamp(value);
       case TIME_ZONE -> parseTimeZone(value);
       case FLOAT_DIGITS -> {

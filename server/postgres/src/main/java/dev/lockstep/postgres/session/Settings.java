@@ -3,8 +3,11 @@ package dev.lockstep.postgres.session;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.postgres.wire.MessageWriter;
 import dev.lockstep.postgres.wire.SqlState;
+import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.query.SelectorComments;
 import dev.lockstep.sql.postgres.TimeZones;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -118,10 +122,38 @@ final class Settings {
     }
   }
 
+  /** Returns {@code principal} with the staleness that the session allows. */
+  Principal applyMaxStaleness(Principal principal) {
+    return principal.requestStaleness(
+        findValue(Setting.MAX_STALENESS).map(_ -> getDuration(Setting.MAX_STALENESS)).orElse(null));
+  }
+
+  /** Records the staleness of the version that the session has just chosen. */
+  void recordStaleness(OptionalLong stalenessMillis) {
+    if (stalenessMillis.isEmpty()) {
+      defaults.remove(Setting.STALENESS);
+      return;
+    }
+    defaults.put(Setting.STALENESS, Long.toString(stalenessMillis.getAsLong()));
+  }
+
+  /**
+   * Throws if a read of the latest version has fallen back to one without the session's commits.
+   */
+  void checkOwnCommits(VersionSelector selector, long version) {
+    if (selector instanceof VersionSelector.Latest && version < maxCommittedVersion) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the latest version cannot be confirmed, and version=%d precedes this session's commit of version=%d"
+              .formatted(version, maxCommittedVersion));
+    }
+  }
+
   /** Forgets the versions of {@link #recordVersion}. The session still reads its own commits. */
   void discardVersions() {
     defaults.remove(Setting.COMMITTED_VERSION);
     defaults.remove(Setting.READ_VERSION);
+    defaults.remove(Setting.STALENESS);
   }
 
   void reportChanges(MessageWriter writer) {

@@ -219,7 +219,10 @@ final class TransactionBlock {
                   snapshot,
                   principal
                       .getDatasetRights()
-                      .withReadPolicy(services.snapshots().createAccessPolicy(principal.grants())),
+                      .withReadPolicy(
+                          services
+                              .snapshots()
+                              .createAccessPolicy(settings.applyMaxStaleness(principal).grants())),
                   null);
       transaction.setNow(requireNonNull(startTime));
     }

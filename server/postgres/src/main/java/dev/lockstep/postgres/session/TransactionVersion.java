@@ -123,8 +123,14 @@ final class TransactionVersion {
   }
 
   private ReadSource.Leased openVersion(VersionSelector selector, List<String> datasets) {
-    SnapshotSource.OpenSnapshot opened = services.snapshots().openSnapshot(selector, datasets);
+    SnapshotSource.OpenSnapshot opened =
+        services
+            .snapshots()
+            .openSnapshot(
+                selector, datasets, settings.applyMaxStaleness(principal).grants().maxStaleness());
     cleanups.push(opened::close);
+    settings.checkOwnCommits(selector, opened.snapshot().getVersion());
+    settings.recordStaleness(opened.findStalenessMillis());
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
     if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
       holdHistory(opened.snapshot().getVersion());
