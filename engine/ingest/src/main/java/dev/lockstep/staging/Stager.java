@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LoadMemory;
@@ -485,7 +486,9 @@ public final class Stager {
 
   FileLocation uploadContent(byte[] content) {
     ParquetTail.Sealed sealed = ParquetTail.seal(content, generateFileKey());
+    CommitTimer.enterStage(CommitTimer.Stage.UPLOAD);
     store.putIfAbsent(sealed.location().objectKey(), sealed.content());
+    CommitTimer.enterStage(CommitTimer.Stage.EXECUTE);
     retainUpload(sealed.location(), sealed.content());
     return sealed.location();
   }

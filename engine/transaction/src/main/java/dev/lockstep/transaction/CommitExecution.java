@@ -15,6 +15,7 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.Backoff;
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
@@ -128,6 +129,7 @@ final class CommitExecution {
 
   /** Returns empty after a refusal that was not recorded for the key. */
   private Optional<CommitResult> runAttempt() {
+    CommitTimer.enterStage(CommitTimer.Stage.OPEN);
     return switch (openAttempt()) {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
@@ -178,6 +180,7 @@ final class CommitExecution {
   }
 
   private Optional<CommitResult> executeAndSubmit(Attempt attempt, MemoryBudget.Lease packMemory) {
+    CommitTimer.enterStage(CommitTimer.Stage.EXECUTE);
     // Validation follows the opening of the attempt, so that a retry replays instead of failing.
     RequestValidator.checkRequest(request);
     baseVersion.ifPresent(dependencies.resolver()::pinHistory);

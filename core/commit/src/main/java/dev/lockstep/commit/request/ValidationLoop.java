@@ -7,6 +7,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequestOrBuilder;
 import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
@@ -78,6 +79,7 @@ public final class ValidationLoop {
         }
         submit.setIsUploading(false).setScreenedVersion(response.getScreened());
       }
+      CommitTimer.enterStage(CommitTimer.Stage.UPLOAD);
       try {
         scheduler.getResult(upload);
       } catch (LockstepException e) {
@@ -91,10 +93,12 @@ public final class ValidationLoop {
       SubmitRequest.Builder submit, ChangeSet changeSet, ConflictChecker checker) {
     AttemptReference attempt = submit.getAttempt();
     for (int validationCount = 0; validationCount < MAX_VALIDATION_COUNT; validationCount++) {
+      CommitTimer.enterStage(CommitTimer.Stage.PUBLISH);
       SequencerResponse response = sequencer.apply(SequencerRequest.newBuilder().setSubmit(submit));
       if (!response.hasNeedsValidation()) {
         return response;
       }
+      CommitTimer.enterStage(CommitTimer.Stage.VALIDATE);
       RootPointer pointer = RootPointer.fromBytes(response.getNeedsValidation());
       try {
         checker

@@ -8,9 +8,11 @@ import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.KeyState;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LoadQueue;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.NodeServices;
@@ -45,11 +47,27 @@ final class CommitApi {
 
   List<Route> getRoutes() {
     return List.of(
-        new Route("POST", "/v1/commits", this::commit),
+        new Route("POST", "/v1/commits", this::timeCommit),
         new Route("GET", "/v1/commits/{key}", this::getOutcome));
   }
 
-  private void commit(Exchange exchange) throws IOException {
+  private void timeCommit(Exchange exchange) throws IOException {
+    CommitTimer timer = new CommitTimer(MonotonicClock.SYSTEM);
+    String outcome = "FAILED";
+    try {
+      ObjectNode response = timer.timeCommit(() -> commit(exchange));
+      outcome = "OK";
+      exchange.sendJson(response);
+    } catch (LockstepException e) {
+      outcome = e.getCode().name();
+      throw e;
+    } finally {
+      services.metrics().recordCommitStages(timer);
+      services.statements().recordCommit(exchange.getPrincipal(), outcome, timer);
+    }
+  }
+
+  private ObjectNode commit(Exchange exchange) throws IOException {
     Principal principal = exchange.getPrincipal();
     // Before the body is read, so that a reader cannot fill the disk with uploads.
     principal.grants().checkWriteAny();
@@ -62,7 +80,9 @@ final class CommitApi {
                 services.uploadDirectory(),
                 services.admission().getMemoryBudget(),
                 exchange.getMemory())) {
+      CommitTimer.enterStage(CommitTimer.Stage.RECEIVE);
       CommitFields fields = readRequest(exchange, parts);
+      CommitTimer.enterStage(CommitTimer.Stage.FINGERPRINT);
       CommitRequest request =
           fields
               .toRequest(key, principal, parts, services.snapshots())
@@ -105,7 +125,7 @@ final class CommitApi {
     if (result.skippedRowCount() > 0) {
       response.put("skipped_row_count", result.skippedRowCount());
     }
-    exchange.sendJson(response);
+    return response;
   }
 
   /** Returns the operations that can run a query, as SQL. */

@@ -1,5 +1,6 @@
 package dev.lockstep.server.metrics;
 
+import dev.lockstep.common.CommitTimer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -40,6 +41,8 @@ public final class NodeMetrics implements AutoCloseable {
   /** Micrometer references the source of a counter only weakly. */
   private final List<DoubleSupplier> counterSources = new CopyOnWriteArrayList<>();
 
+  private final Map<CommitTimer.Stage, Timer> commitStageTimers = new ConcurrentHashMap<>();
+
   public NodeMetrics() {
     gcMetrics.bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
@@ -58,6 +61,21 @@ public final class NodeMetrics implements AutoCloseable {
                     .serviceLevelObjectives(LATENCY_BUCKETS)
                     .register(registry))
         .record(elapsedNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public void recordCommitStages(CommitTimer timer) {
+    for (CommitTimer.Stage stage : CommitTimer.Stage.values()) {
+      commitStageTimers
+          .computeIfAbsent(
+              stage,
+              _ ->
+                  Timer.builder("lockstep.commit.stage")
+                      .description("The time that commit requests spend in each stage")
+                      .tags("stage", stage.getLabel())
+                      .serviceLevelObjectives(LATENCY_BUCKETS)
+                      .register(registry))
+          .record(timer.getStageTime(stage));
+    }
   }
 
   /** Exposes a value that only grows. {@code labels} alternates names and values. */

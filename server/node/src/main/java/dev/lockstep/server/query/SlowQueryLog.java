@@ -1,6 +1,7 @@
 package dev.lockstep.server.query;
 
 import com.google.common.base.Ascii;
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.query.QueryStats;
@@ -70,6 +71,17 @@ public final class SlowQueryLog {
           statement.getOutcome(),
           statement.getNodeName(),
           truncateSql(redactLiterals(statement.getSql())));
+    }
+  }
+
+  void recordCommit(Principal principal, String outcome, CommitTimer timer) {
+    if (timer.getTotalTime().compareTo(threshold) >= 0 && tryAcquireLine()) {
+      LOG.warn(
+          "slow commit: elapsed_ms={} token_id={} outcome={} {}",
+          timer.getTotalTime().toMillis(),
+          principal.tokenId(),
+          outcome,
+          timer.formatStages());
     }
   }
 

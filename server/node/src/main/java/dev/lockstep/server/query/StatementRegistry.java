@@ -1,5 +1,6 @@
 package dev.lockstep.server.query;
 
+import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Principal;
@@ -66,6 +67,11 @@ public final class StatementRegistry implements AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Logs the stages of a commit request that was slow. */
+  public void recordCommit(Principal principal, String outcome, CommitTimer timer) {
+    slowQueryLog.recordCommit(principal, outcome, timer);
   }
 
   /**
