@@ -2,7 +2,6 @@ package dev.lockstep.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cluster.membership.Duty;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,16 +84,8 @@ class FragmentedQueryTest {
             "CREATE POLICY shared ON d.t USING (true)",
             "CREATE POLICY own ON d.tenants USING (tenant = lockstep_claim('tenant'))")
         .expectOk();
-    JsonNode token =
-        gateway
-            .send(
-                "POST",
-                "/v1/tokens",
-                "{\"name\": \"one\", \"read\": [\"d\"], \"claims\": {\"tenant\": \"1\"}}")
-            .getJson();
     double previousCount = sumMetric("lockstep_fragments_total");
-    TestClient tenant = gateway.withToken(token.required("token").asText());
-    assertThat(tenant.postQuery(oldRead).expectRows()).isEqualTo("[[1,1200,719400]]");
+    assertThat(createTenant().postQuery(oldRead).expectRows()).isEqualTo("[[1,1200,719400]]");
     assertThat(sumMetric("lockstep_fragments_total")).isGreaterThan(previousCount);
     assertThat(sumMetric("lockstep_failed_fragments_total")).isZero();
     assertThat(
@@ -102,6 +93,22 @@ class FragmentedQueryTest {
                 .query("SELECT count(*) FROM information_schema.query_log WHERE outcome <> 'OK'")
                 .expectRows())
         .isEqualTo("[[0]]");
+  }
+
+  @Test
+  void dividesTheRowsOfALargeTenant() {
+    gateway.commitSql("CREATE POLICY own ON d.t USING (tenant = lockstep_claim('tenant'))").expectOk();
+    ApiResponse response = createTenant().query("SELECT n % 2, count(*) FROM d.t GROUP BY 1");
+
+    assertThat(response.expectRows()).isEqualTo("[[0,600],[1,600]]");
+    assertThat(response.getJson().requiredAt("/results/0/stats")).hasToString("{\"executor\":\"java\"}");
+    assertThat(sumMetric("lockstep_fragments_total")).isPositive();
+    assertThat(sumMetric("lockstep_failed_fragments_total")).isZero();
+  }
+
+  private TestClient createTenant() {
+    String request = "{\"name\": \"one\", \"read\": [\"d\"], \"claims\": {\"tenant\": \"1\"}}";
+    return gateway.withToken(gateway.send("POST", "/v1/tokens", request).getJson().required("token").asText());
   }
 
   @Test

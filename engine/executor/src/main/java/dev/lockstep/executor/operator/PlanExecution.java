@@ -12,7 +12,6 @@ import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.fragment.FragmentInputs;
 import dev.lockstep.executor.operator.fragment.FragmentOperator;
-import dev.lockstep.executor.operator.fragment.FragmentPlans;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.executor.operator.group.AggregateOperator;
 import dev.lockstep.executor.operator.group.RollupDecision;
@@ -31,6 +30,7 @@ import dev.lockstep.executor.plan.FirstRowsDemand;
 import dev.lockstep.executor.plan.JoinGraph;
 import dev.lockstep.executor.plan.JoinType;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
@@ -45,7 +45,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +66,7 @@ public final class PlanExecution implements BatchSource {
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final IdentityHashMap<PlanNode, FirstRowsDemand> demandsByScan = new IdentityHashMap<>(1);
+  private final IdentityHashMap<PlanNode, PlanNode.Join> semiJoinsByRight = new IdentityHashMap<>(1);
   private final @Nullable RollupScans rollups;
   private final boolean rewritesPlan;
   private final PlanNode plan;
@@ -101,7 +101,7 @@ public final class PlanExecution implements BatchSource {
     this(plan, tables, parameters, context, rewritesPlan, /* fragmentInputs= */ null);
   }
 
-  /** Opens one stage of a fragmented aggregation. */
+  /** Opens one stage of a fragmented plan. The first may use rollups. */
   public static PlanExecution openFragment(
       PlanNode plan,
       List<Table> tables,
@@ -122,7 +122,8 @@ public final class PlanExecution implements BatchSource {
     this.fragmentInputs = fragmentInputs;
     this.rewritesPlan = rewritesPlan;
     this.rollups =
-        rewritesPlan && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
+        (rewritesPlan || fragmentInputs instanceof FragmentInputs.Rows)
+ && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
             ? new RollupScans(this, tables, parameters)
             : null;
     this.context = context;
@@ -206,15 +207,10 @@ public final class PlanExecution implements BatchSource {
     }
   }
 
-  /** Returns the encoded groups of one fragment, whose files {@code scanner} reads. */
-  public byte[] computeFragment(FragmentRunner.Task task, Function<ScanRequest, Scan> scanner) {
-    return FragmentPlans.computeGroups(plan, tables, parameters, context, task, scanner);
-  }
-
   /** Returns the rows of {@code merge}, given the {@code groups} of all fragments. */
   public Batch mergeFragments(PlanNode merge, Batch groups, ExecutionContext mergeContext) {
     try (PlanExecution execution =
-        openFragment(merge, tables, parameters, mergeContext, new FragmentInputs.Groups(groups))) {
+        openFragment(merge, tables, parameters, mergeContext, new FragmentInputs.Results(groups))) {
       return execution.root.readAllRows(mergeContext);
     }
   }
@@ -276,20 +272,29 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createUnprofiledOperator(PlanNode node) {
+    FragmentRunner runner = rewritesPlan ? context.findFragmentRunner() : null;
+    if (runner == null) {
+      return createLocalOperator(node);
+    }
+    if (node instanceof PlanNode.Join join && !join.type().returnsPairs()) {
+      semiJoinsByRight.put(join.right(), join);
+    }
     int firstScanIndex = scans.size();
     int rollupCount = countUsedRollups();
     Operator operator = createLocalOperator(node);
-    FragmentRunner runner = rewritesPlan ? context.findFragmentRunner() : null;
-    return runner != null
-            && node instanceof PlanNode.Aggregate aggregate
-            && rollupCount == countUsedRollups()
-        ? new FragmentOperator(
-            aggregate,
+    PlanNode splitNode =
+        node instanceof PlanNode.Aggregate || node instanceof PlanNode.TopRows
+            ? node
+            : semiJoinsByRight.get(node);
+    return splitNode == null
+        ? operator
+        : FragmentOperator.wrapOperator(
+            splitNode,
             operator,
             List.copyOf(scans.subList(firstScanIndex, scans.size())),
+            rollups == null ? List.of() : rollups.listUsedRollups(rollupCount),
             this,
-            runner)
-        : operator;
+            runner);
   }
 
   private Operator createLocalOperator(PlanNode node) {
@@ -373,7 +378,7 @@ public final class PlanExecution implements BatchSource {
         yield createOperator(with.body());
       }
       case PlanNode.CteScan scan ->
-          fragmentInputs instanceof FragmentInputs.Groups(Batch rows)
+          fragmentInputs instanceof FragmentInputs.Results(Batch rows)
               ? createSource(/* isOrdered= */ false, () -> (long) rows.rowCount(), () -> rows)
               : createCteScan(scan, requireNonNull(ctes.get(scan.id())));
     };
@@ -386,13 +391,22 @@ public final class PlanExecution implements BatchSource {
   }
 
   private Operator createScan(PlanNode.TableScan node) {
-    if (fragmentInputs instanceof FragmentInputs.Files(int tableIndex, var scanner)
-        && tableIndex == node.tableIndex()) {
-      ScanPlan scanPlan = planScan(node);
-      return addScan(scanPlan, scanner.apply(scanPlan.request()));
-    }
     Operator groups = rollups == null ? null : rollups.findOperator(node);
     return groups != null ? groups : addScan(planScan(node), null);
+  }
+
+  /** Opens {@code request} on the table at {@code tableIndex}, or on this fragment's part of it. */
+  public Scan openScan(int tableIndex, ScanRequest request) {
+    return fragmentInputs instanceof FragmentInputs.Rows part && part.tableIndex() == tableIndex
+        ? part.scanner().apply(request.withAddedFilter(part.keyRange()))
+        : context.openScan(request);
+  }
+
+  /** Returns the filter that {@link #openScan} adds. */
+  public Filter getKeyRange(int tableIndex) {
+    return fragmentInputs instanceof FragmentInputs.Rows part && part.tableIndex() == tableIndex
+        ? part.keyRange()
+        : Filter.all();
   }
 
   public Table getTable(int tableIndex) {
@@ -405,7 +419,7 @@ public final class PlanExecution implements BatchSource {
 
   /** Returns the rows of {@code plan}, which come from {@code openedScan} if there is one. */
   public Operator addScan(ScanPlan plan, @Nullable Scan openedScan) {
-    scans.add(new ScanOperator(plan.node().tableIndex(), plan.request(), openedScan, context));
+    scans.add(new ScanOperator(plan.node().tableIndex(), plan.request(), openedScan, this));
     Optional.ofNullable(demandsByScan.remove(plan.node()))
         .flatMap(demand -> demand.toRequest(plan.request().columns(), plan.residual()))
         .ifPresent(scans.getLast()::setFirstRows);

@@ -21,6 +21,7 @@ public final class ScanOperator implements Operator {
   private static final int TESTED_ROWS_PER_ROW = 8;
 
   private final int tableIndex;
+  private final PlanExecution execution;
   private final ExecutionContext context;
   private final List<BatchSource> forks = new ArrayList<>();
   private ScanRequest request;
@@ -39,12 +40,13 @@ public final class ScanOperator implements Operator {
   private volatile boolean hasFinishedFork;
 
   public ScanOperator(
-      int tableIndex, ScanRequest request, @Nullable Scan openedScan, ExecutionContext context) {
+      int tableIndex, ScanRequest request, @Nullable Scan openedScan, PlanExecution execution) {
     this.scan = openedScan;
     this.tableIndex = tableIndex;
     this.initialFilter = request.filter();
     this.request = request;
-    this.context = context;
+    this.execution = execution;
+    this.context = execution.getContext();
   }
 
   public ScanRequest getRequest() {
@@ -91,7 +93,7 @@ public final class ScanOperator implements Operator {
 
   public Scan getScan() {
     if (scan == null) {
-      scan = context.openScan(request);
+      scan = execution.openScan(tableIndex, request);
     }
     return scan;
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ScanPlan(
     PlanNode.TableScan node, ScanRequest request, @Nullable Expression residual) {
   /** {@code conjuncts} are those of {@code node}, without parameters. */
-  static ScanPlan create(PlanNode.TableScan node, List<Expression> conjuncts, Table table) {
+  public static ScanPlan create(PlanNode.TableScan node, List<Expression> conjuncts, Table table) {
     ScanFilters.Split split = ScanFilters.split(conjuncts, node.columns());
     if (split.residual().isEmpty()) {
       return new ScanPlan(

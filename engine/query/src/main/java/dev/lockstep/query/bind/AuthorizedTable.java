@@ -7,6 +7,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ public final class AuthorizedTable implements AuthorizedRelation {
   /** Returns whether a policy may hide rows. */
   public boolean isRestricted() {
     return !rowFilter.isAll();
+  }
+
+  /** Returns the columns on which it depends whether a row is hidden. */
+  public Set<Integer> getPolicyColumnIds() {
+    return rowFilter.getColumnIds();
   }
 
   /** Returns a text that is equal on all nodes that show the same rows. */

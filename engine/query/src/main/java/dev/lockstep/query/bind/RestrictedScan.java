@@ -129,12 +129,10 @@ final class RestrictedScan implements Scan {
     return new KeyDistribution(List.of(), Double.POSITIVE_INFINITY, 1, false);
   }
 
-  /**
-   * Fragments follow the files, whose number and boundaries would decide the order of the groups.
-   */
+  /** It covers hidden rows, and so only spares a small scan the search for its row groups. */
   @Override
   public long estimateFileRowCount() {
-    return 0;
+    return filtered.estimateFileRowCount();
   }
 
   @Override

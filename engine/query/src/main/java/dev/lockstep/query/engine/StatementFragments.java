@@ -8,23 +8,21 @@ import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.executor.operator.fragment.FragmentPlans;
+import dev.lockstep.executor.operator.fragment.FirstStage;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
+import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.AuthorizedTable;
 import dev.lockstep.query.bind.PlannedStatement;
-import dev.lockstep.query.fragment.FileOwners;
+import dev.lockstep.query.fragment.Assignment;
 import dev.lockstep.query.fragment.FragmentCluster;
+import dev.lockstep.query.fragment.FragmentPlanner;
 import dev.lockstep.query.fragment.FragmentRequest;
 import dev.lockstep.query.fragment.FragmentResult;
+import dev.lockstep.query.fragment.FragmentRows;
 import dev.lockstep.query.fragment.FragmentScheduler;
-import dev.lockstep.scan.Scan;
-import dev.lockstep.scan.ScanRequest;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /** Runs the fragments of one planned statement, as its coordinator or for another node. */
 final class StatementFragments implements FragmentRunner {
@@ -57,29 +55,35 @@ final class StatementFragments implements FragmentRunner {
   }
 
   @Override
-  public Optional<List<byte[]>> runFragments(
-      Task task,
-      ScanRequest request,
-      LongSupplier repeatedRowCount,
-      Function<Function<ScanRequest, Scan>, byte[]> localRunner) {
+  public boolean isRestricted(int tableIndex) {
+    return statement.sources().get(tableIndex).isRestricted();
+  }
+
+  @Override
+  public boolean hasShards(int tableIndex) {
+    return !isRestricted(tableIndex)
+        && !requireNonNull(context.fragmentCluster())
+            .listShards(statement.tables().get(tableIndex))
+            .isEmpty();
+  }
+
+  @Override
+  public Optional<List<byte[]>> runFragments(Task task, DividedScan scan) {
     FragmentCluster cluster = requireNonNull(context.fragmentCluster());
     if (cluster.listNodes().size() < 2) {
       return Optional.empty();
     }
-    List<FileOwners.Assignment> assignments =
-        FileOwners.assignFiles(
-            cluster,
-            request.table().getId(),
-            components.scanner().listSelectedFiles(runContext, request),
-            getRowsPerFragment(),
-            repeatedRowCount);
-    if (assignments.size() < 2) {
+    List<Assignment> assignments =
+        new FragmentPlanner(
+                cluster, components.scanner().getFragmentScans(), runContext, getRowsPerFragment())
+            .assignRows(statement.sources().get(task.tableIndex()), scan);
+    if (assignments.isEmpty()) {
       return Optional.empty();
     }
     checkSupported(cluster.hasConfirmedVersion(), UNCONFIRMED_VERSION);
     Task share =
         new Task(task.nodeIndex(), task.tableIndex(), task.maxResultBytes() / assignments.size());
-    Coordination coordination = new Coordination(share, localRunner);
+    Coordination coordination = new Coordination(share);
     return Optional.of(
         coordination.collectGroups(
             new FragmentScheduler(
@@ -92,13 +96,11 @@ final class StatementFragments implements FragmentRunner {
 
   private final class Coordination implements FragmentScheduler.Statement {
     private final Task task;
-    private final Function<Function<ScanRequest, Scan>, byte[]> localRunner;
     private final long fingerprint = computeFingerprint();
     private long localNanos;
 
-    Coordination(Task task, Function<Function<ScanRequest, Scan>, byte[]> localRunner) {
+    Coordination(Task task) {
       this.task = task;
-      this.localRunner = localRunner;
     }
 
     List<byte[]> collectGroups(FragmentScheduler scheduler) {
@@ -111,16 +113,16 @@ final class StatementFragments implements FragmentRunner {
     }
 
     @Override
-    public FragmentRequest createRequest(List<Long> entryIds) {
+    public FragmentRequest createRequest(FragmentRows rows) {
       return new FragmentRequest(
-          sql, parameters, requireNonNull(context.now()), fingerprint, task, entryIds);
+          sql, parameters, requireNonNull(context.now()), fingerprint, task, rows);
     }
 
     @Override
-    public byte[] computeLocally(List<Long> entryIds) {
+    public byte[] computeLocally(FragmentRows rows) {
       long startNanos = System.nanoTime();
       try {
-        return localRunner.apply(createScanner(task, entryIds));
+        return computeRows(task, rows);
       } finally {
         localNanos += System.nanoTime() - startNanos;
       }
@@ -143,22 +145,22 @@ final class StatementFragments implements FragmentRunner {
       throw new LockstepException(
           ErrorCode.CONFLICT, "this node has another plan or other row policies for the fragment");
     }
-    runContext.disableFollowing();
-    return FragmentPlans.computeGroups(
-        statement.plan().root(),
-        statement.tables(),
-        statement.parameters(),
-        runContext,
-        request.task(),
-        createScanner(request.task(), request.entryIds()));
+    if (request.rows() instanceof FragmentRows.Files) {
+      runContext.disableFollowing();
+    }
+    return computeRows(request.task(), request.rows());
   }
 
-  private Function<ScanRequest, Scan> createScanner(Task task, List<Long> entryIds) {
-    Set<Long> ids = Set.copyOf(entryIds);
-    AuthorizedTable source = statement.sources().get(task.tableIndex());
-    return request ->
-        source.openScan(
-            request, allowed -> components.scanner().openFragmentScan(runContext, allowed, ids));
+  private byte[] computeRows(Task task, FragmentRows rows) {
+    FirstStage stage =
+        new FirstStage(statement.plan().root(), statement.tables(), statement.parameters(), task);
+    return switch (rows) {
+      case FragmentRows.Keys(RowPredicate range) ->
+          stage.computeResult(runContext, range.filter(), runContext::openScan);
+      case FragmentRows.Files files ->
+          new SliceResults(components, runContext, statement.sources().get(task.tableIndex()), stage)
+              .computeResult(files, task.maxResultBytes());
+    };
   }
 
   /**

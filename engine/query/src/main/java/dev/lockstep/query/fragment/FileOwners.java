@@ -1,22 +1,23 @@
 package dev.lockstep.query.fragment;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.hash.Hashing;
-import dev.lockstep.scan.service.SelectedFile;
+import dev.lockstep.scan.FileSlice;
+import dev.lockstep.scan.table.SliceSelection;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
- * Gives the files of a scan to nodes by rendezvous hash. Every coordinator chooses the same owner
- * for a file, so the caches of all nodes add up, and a join or a leave moves few files.
+ * Gives the slices of a scan to nodes by rendezvous hash. Every coordinator chooses the same owner
+ * for a slice, so the caches of all nodes add up, and a join or a leave moves few files.
  */
-public final class FileOwners {
+final class FileOwners {
   /** More nodes would add more to the tail than they take from the mean. */
   private static final int MAX_NODE_COUNT = 32;
 
@@ -26,38 +27,67 @@ public final class FileOwners {
   /** A file with less than this part of a fragment's rows is recent, and the coordinator has it. */
   private static final int SMALL_FILES_PER_FRAGMENT = 16;
 
-  /**
-   * The files of one node.
-   *
-   * @param substitute the node that takes them if {@code owner} fails or is slow
-   */
-  public record Assignment(String owner, String substitute, List<Long> entryIds) {}
+  private final FragmentCluster cluster;
+  private final long rowsPerFragment;
+  private final boolean hasRecentFiles;
 
-  private FileOwners() {}
+  /** If this node {@code hasRecentFiles}, it reads the small ones itself. */
+  FileOwners(FragmentCluster cluster, long rowsPerFragment, boolean hasRecentFiles) {
+    this.cluster = cluster;
+    this.rowsPerFragment = rowsPerFragment;
+    this.hasRecentFiles = hasRecentFiles;
+  }
 
-  /**
-   * Returns each file exactly once, or nothing if one node should read all. The first assignment is
-   * that of this node, and may be empty.
-   */
-  public static List<Assignment> assignFiles(
-      FragmentCluster cluster,
+  /** Returns each of {@code items} exactly once, or nothing if this node should read all. */
+  List<Assignment> assignSlices(
       long tableId,
-      List<SelectedFile> files,
-      long rowsPerFragment,
-      LongSupplier repeatedRowCount) {
-    Predicate<SelectedFile> isSmall =
-        file ->
-            file.location().isPacked()
-                && file.rowCount() < rowsPerFragment / SMALL_FILES_PER_FRAGMENT;
-    List<SelectedFile> shared =
-        files.stream()
-            .filter(isSmall.negate())
+      List<SliceSelection.Item> items,
+      LongSupplier repeatedRowCount,
+      boolean reusesResults) {
+    List<SliceSelection.Item> shared =
+        items.stream()
+            .filter(item -> !isLocal(item))
             .sorted(
-                Comparator.comparingLong(SelectedFile::rowCount)
+                Comparator.comparingLong(SliceSelection.Item::rowCount)
                     .reversed()
-                    .thenComparingLong(SelectedFile::entryId))
+                    .thenComparingLong(item -> item.slice().entryId()))
             .toList();
-    long rowCount = shared.stream().mapToLong(SelectedFile::rowCount).sum();
+    long rowCount = shared.stream().mapToLong(SliceSelection.Item::rowCount).sum();
+    List<String> candidates = listCandidates(tableId, rowCount, repeatedRowCount);
+    if (candidates.size() < 2) {
+      return List.of();
+    }
+    String self = cluster.getOwnName();
+    ListMultimap<String, FileSlice> slicesByNode = MultimapBuilder.treeKeys().arrayListValues().build();
+    items.stream().filter(this::isLocal).forEach(item -> slicesByNode.put(self, item.slice()));
+    Map<String, Long> rowCounts = new HashMap<>();
+    double maxRowCount = MAX_LOAD_FACTOR * rowCount / candidates.size();
+    for (SliceSelection.Item item : shared) {
+      long key = hashText(item.location().objectKey()) + item.location().offset() + item.slice().index();
+      String owner = chooseOwner(rankNodes(candidates, key), rowCounts, maxRowCount - item.rowCount());
+      rowCounts.merge(owner, item.rowCount(), Long::sum);
+      slicesByNode.put(owner, item.slice());
+    }
+    if (slicesByNode.keySet().equals(Set.of(self))) {
+      return List.of();
+    }
+    return slicesByNode.keySet().stream()
+        .map(
+            owner ->
+                new Assignment(
+                    owner,
+                    findSubstitute(candidates, owner, self),
+                    new FragmentRows.Files(slicesByNode.get(owner), reusesResults)))
+        .toList();
+  }
+
+  private boolean isLocal(SliceSelection.Item item) {
+    return hasRecentFiles
+        && item.location().isPacked()
+        && item.rowCount() < rowsPerFragment / SMALL_FILES_PER_FRAGMENT;
+  }
+
+  private List<String> listCandidates(long tableId, long rowCount, LongSupplier repeatedRowCount) {
     if (rowCount < 2 * rowsPerFragment) {
       return List.of();
     }
@@ -65,35 +95,10 @@ public final class FileOwners {
     long nodeCount =
         Math.min(
             MAX_NODE_COUNT, rowCount / Math.max(rowsPerFragment, 2 * repeatedRowCount.getAsLong()));
-    String self = cluster.getOwnName();
     // A power of two keeps the owners while the range of a dashboard moves.
-    List<String> candidates =
-        rankNodes(cluster.listNodes(), tableId).stream()
-            .filter(node -> node.equals(self) || cluster.isResponsive(node))
-            .limit(Long.highestOneBit(nodeCount))
-            .toList();
-    if (candidates.size() < 2) {
-      return List.of();
-    }
-    Map<String, List<Long>> idsByNode = new LinkedHashMap<>();
-    idsByNode.put(
-        self, new ArrayList<>(files.stream().filter(isSmall).map(SelectedFile::entryId).toList()));
-    Map<String, Long> rowCounts = new HashMap<>();
-    double maxRowCount = MAX_LOAD_FACTOR * rowCount / candidates.size();
-    for (SelectedFile file : shared) {
-      List<String> ranked =
-          rankNodes(candidates, hashText(file.location().objectKey()) + file.location().offset());
-      String owner = chooseOwner(ranked, rowCounts, maxRowCount - file.rowCount());
-      rowCounts.merge(owner, file.rowCount(), Long::sum);
-      idsByNode.computeIfAbsent(owner, _ -> new ArrayList<>()).add(file.entryId());
-    }
-    return idsByNode.entrySet().stream()
-        .map(
-            entry ->
-                new Assignment(
-                    entry.getKey(),
-                    findSubstitute(candidates, entry.getKey(), self),
-                    entry.getValue()))
+    return rankNodes(cluster.listNodes(), tableId).stream()
+        .filter(node -> node.equals(cluster.getOwnName()) || cluster.isResponsive(node))
+        .limit(Long.highestOneBit(nodeCount))
         .toList();
   }
 

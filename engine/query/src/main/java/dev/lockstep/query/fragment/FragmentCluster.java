@@ -1,5 +1,7 @@
 package dev.lockstep.query.fragment;
 
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,17 @@ public interface FragmentCluster {
     void close();
   }
 
+  /**
+   * A key range of a table.
+   *
+   * @param nodes those that hold its recent rows, possibly none
+   */
+  record Shard(Filter rows, List<String> nodes) {}
+
   String getOwnName();
+
+  /** Returns shards that have each row of {@code table} exactly once, or none. */
+  List<Shard> listShards(Table table);
 
   /** Returns the names of the nodes that take queries, whether they respond or not. */
   List<String> listNodes();

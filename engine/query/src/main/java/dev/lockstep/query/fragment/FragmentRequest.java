@@ -10,7 +10,6 @@ import java.util.List;
  * @param parameters SQL literals
  * @param planFingerprint covers the plan, its values and the row policies, which must be equal
  *     there
- * @param entryIds the files of the divided table
  */
 public record FragmentRequest(
     String sql,
@@ -18,4 +17,4 @@ public record FragmentRequest(
     Instant now,
     long planFingerprint,
     FragmentRunner.Task task,
-    List<Long> entryIds) {}
+    FragmentRows rows) {}

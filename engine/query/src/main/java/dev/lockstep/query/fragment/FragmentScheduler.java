@@ -35,9 +35,9 @@ public final class FragmentScheduler {
 
   /** What the scheduler needs of its statement. */
   public interface Statement {
-    FragmentRequest createRequest(List<Long> entryIds);
+    FragmentRequest createRequest(FragmentRows rows);
 
-    byte[] computeLocally(List<Long> entryIds);
+    byte[] computeLocally(FragmentRows rows);
 
     /** Throws if the statement is cancelled or has timed out. */
     void checkActive();
@@ -47,12 +47,12 @@ public final class FragmentScheduler {
   }
 
   private static final class Part {
-    final FileOwners.Assignment assignment;
+    final Assignment assignment;
     final Map<String, FragmentCluster.Call> callsByNode = new LinkedHashMap<>();
     boolean hasUsedSubstitute;
     byte @Nullable [] groups;
 
-    Part(FileOwners.Assignment assignment) {
+    Part(Assignment assignment) {
       this.assignment = assignment;
     }
 
@@ -70,15 +70,14 @@ public final class FragmentScheduler {
   private final Semaphore events = new Semaphore(0);
   private final long startNanos;
 
-  /** When each finished fragment had its result, in ascending order. */
+  /** When each result of another node arrived, in ascending order. */
   private final List<Duration> finishTimes = new ArrayList<>();
 
   private int hedgeCount;
 
-  /** The first of {@code assignments} is that of this node. */
   public FragmentScheduler(
       FragmentCluster cluster,
-      List<FileOwners.Assignment> assignments,
+      List<Assignment> assignments,
       Statement statement,
       MonotonicClock clock,
       FragmentMetrics metrics) {
@@ -93,12 +92,13 @@ public final class FragmentScheduler {
   /** Returns the groups in the order of the assignments, whichever node computed them. */
   public List<byte[]> collectGroups() {
     try {
-      parts.stream().skip(1).forEach(part -> startCall(part, part.assignment.owner()));
-      computeLocally(parts.getFirst());
+      parts.stream()
+          .filter(part -> !part.assignment.owner().equals(cluster.getOwnName()))
+          .forEach(part -> startCall(part, part.assignment.owner()));
       while (true) {
         var _ = events.drainPermits();
         parts.forEach(this::pollCalls);
-        if (finishTimes.size() == parts.size()) {
+        if (countUnfinishedParts() == 0) {
           return parts.stream().map(part -> requireNonNull(part.groups)).toList();
         }
         Optional<Part> abandoned =
@@ -117,14 +117,21 @@ public final class FragmentScheduler {
     }
   }
 
+  private long countUnfinishedParts() {
+    return parts.stream().filter(part -> part.groups == null).count();
+  }
+
   private void startCall(Part part, String node) {
     metrics.callCount.increment();
+    if (part.assignment.rows() instanceof FragmentRows.Keys) {
+      metrics.shardCallCount.increment();
+    }
     part.callsByNode.put(
-        node, cluster.startCall(node, statement.createRequest(part.assignment.entryIds()), events));
+        node, cluster.startCall(node, statement.createRequest(part.assignment.rows()), events));
   }
 
   private void computeLocally(Part part) {
-    finishPart(part, statement.computeLocally(part.assignment.entryIds()));
+    part.groups = statement.computeLocally(part.assignment.rows());
   }
 
   private void finishPart(Part part, byte[] groups) {
@@ -154,12 +161,15 @@ public final class FragmentScheduler {
   }
 
   /**
-   * After a refusal or an error, only this node repeats the fragment, and reports its own error.
+   * After a refusal or an error, only this node repeats a fragment of files, and reports its own
+   * error. Another node of a shard has the rows in memory, which this one would have to fetch.
    */
   private void recordFailure(Part part, String node, LockstepException error) {
     metrics.failureCount.increment();
     requireNonNull(part.callsByNode.remove(node)).close();
-    if (error.getCode() == ErrorCode.UNAVAILABLE && !part.hasUsedSubstitute) {
+    boolean isSubstituteUseful =
+        error.getCode() == ErrorCode.UNAVAILABLE || part.assignment.rows() instanceof FragmentRows.Keys;
+    if (isSubstituteUseful && !part.hasUsedSubstitute) {
       useSubstitute(part);
     }
   }
@@ -175,16 +185,12 @@ public final class FragmentScheduler {
 
   private boolean startHedge() {
     int maxCount = Math.ceilDiv(parts.size(), FRAGMENTS_PER_HEDGE);
-    // The time of an empty fragment says nothing about the others.
-    List<Duration> times =
-        finishTimes.subList(
-            parts.getFirst().assignment.entryIds().isEmpty() ? 1 : 0, finishTimes.size());
-    if (hedgeCount == maxCount || parts.size() - finishTimes.size() > maxCount || times.isEmpty()) {
+    if (hedgeCount == maxCount || countUnfinishedParts() > maxCount || finishTimes.isEmpty()) {
       return false;
     }
     Duration delay =
         Comparators.max(
-            MIN_HEDGE_DELAY, times.get(times.size() / 2).multipliedBy(HEDGE_DELAY_FACTOR));
+            MIN_HEDGE_DELAY, finishTimes.get(finishTimes.size() / 2).multipliedBy(HEDGE_DELAY_FACTOR));
     Optional<Part> late =
         parts.stream()
             .filter(part -> part.groups == null && !part.hasUsedSubstitute)

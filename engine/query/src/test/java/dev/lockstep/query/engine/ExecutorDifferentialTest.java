@@ -128,6 +128,8 @@ final class ExecutorDifferentialTest {
   /** Divides even the smallest tables among nodes, all of which it stands for. */
   private QueryEngine fragmentEngine;
 
+  private int fragmentedStatementCount;
+
   private final AtomicLong workerCheckpointCount = new AtomicLong();
   private final Multiset<String> parallelOutcomes = TreeMultiset.create();
 
@@ -230,6 +232,10 @@ final class ExecutorDifferentialTest {
     assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 4);
     FragmentMetrics fragments = fragmentEngine.getFragmentMetrics();
     assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(isTenant ? 0 : shapeCount);
+    if (!isTenant) {
+      assertThat(fragments.getShardCallCount()).isGreaterThanOrEqualTo(shapeCount / 4);
+      assertThat(fragments.getReuseCount()).isPositive();
+    }
     assertThat(fragments.getFailureCount()).isLessThanOrEqualTo(fragments.getCallCount() / 20);
   }
 
@@ -255,10 +261,11 @@ final class ExecutorDifferentialTest {
 
   private QueryResult executeInFragments(
       QueryContext context, String sql, List<Object> parameters) {
-    return fragmentEngine.execute(
-        new InProcessCluster(fragmentEngine, context, 4).createCoordinatorContext(),
-        sql,
-        parameters);
+    InProcessCluster cluster = new InProcessCluster(fragmentEngine, context, 4);
+    if (++fragmentedStatementCount % 2 == 0) {
+      cluster.divideTables("code_", 2, 4);
+    }
+    return fragmentEngine.execute(cluster.createCoordinatorContext(), sql, parameters);
   }
 
   /** The later versions then become resident by their commits, and not by a load. */
@@ -332,11 +339,7 @@ final class ExecutorDifferentialTest {
           parallelOutcomes.add(
               runStatement("parallel", statement, context, version, this::executeInParallel));
           var _ = runStatement("resident", statement, context, version, residentEngine::execute);
-          // A table with hidden rows is never divided.
-          if (context.accessPolicy().findTenant().isEmpty()) {
-            var _ =
-                runStatement("fragments", statement, context, version, this::executeInFragments);
-          }
+          var _ = runStatement("fragments", statement, context, version, this::executeInFragments);
         }
       }
       if (run == 0) {

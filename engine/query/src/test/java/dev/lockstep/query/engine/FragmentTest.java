@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryResult;
+import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.scan.resident.ResidentLimits;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +32,7 @@ final class FragmentTest extends EngineTestBase {
   void createTables() {
     engine =
         openEngine(config -> config.setRowsPerFragment(300).setResidentLimits(ResidentLimits.NONE));
-    worker = openEngine(config -> config);
+    worker = openEngine(config -> config.setRowsPerFragment(300));
     warehouse.createTable("f.t", "id BIGINT, tenant INTEGER, g INTEGER, n BIGINT, s VARCHAR", "id");
     for (long file = 0; file < FILE_COUNT; file++) {
       int tenant = file < 20 ? 1 : 2;
@@ -84,10 +85,20 @@ final class FragmentTest extends EngineTestBase {
         "SELECT DISTINCT s FROM f.t ORDER BY 1",
         "SELECT name, sum(id) FROM f.t LEFT JOIN f.groups USING (g) GROUP BY 1 ORDER BY 1",
         "SELECT count(*), sum(id) FROM f.t WHERE g NOT IN (SELECT g FROM f.groups)",
-        "SELECT max(total) FROM (SELECT s, sum(id) AS total FROM f.t GROUP BY 1)"
+        "SELECT max(total) FROM (SELECT s, sum(id) AS total FROM f.t GROUP BY 1)",
+        "SELECT id, s FROM f.t ORDER BY s DESC, n LIMIT 7 OFFSET 2",
+        "SELECT DISTINCT ON (g) g, id FROM f.t ORDER BY g, n",
+        "SELECT count(*), sum(g) FROM f.groups SEMI JOIN f.t USING (g)",
+        "SELECT name, g IN (SELECT g FROM f.t) FROM f.groups ORDER BY 1"
       })
   void runsOnSeveralNodes(String sql) {
     assertThat(assertSameRows(createCluster(createContext()), sql)).isGreaterThan(2);
+    assertThat(engine.getFragmentMetrics().getShardCallCount()).isZero();
+
+    InProcessCluster sharded = createCluster(createContext());
+    sharded.divideTables("g", 1, 2);
+    assertThat(assertSameRows(sharded, sql)).isGreaterThan(1);
+    assertThat(engine.getFragmentMetrics().getShardCallCount()).isPositive();
   }
 
   @ParameterizedTest
@@ -97,7 +108,7 @@ final class FragmentTest extends EngineTestBase {
         "SELECT median(id) FROM f.t",
         "SELECT sum(n) FROM f.t WHERE id < 250",
         "SELECT name, count(id) FROM f.groups LEFT JOIN f.t USING (g) GROUP BY 1 ORDER BY 1",
-        "SELECT count(*), sum(g) FROM f.groups SEMI JOIN f.t USING (g)",
+        "SELECT id FROM f.t ORDER BY id DESC LIMIT 5",
         "SELECT count(*), sum(a.g) FROM f.t a JOIN f.t b USING (id)",
         "SELECT sum(id) FROM (FROM f.t ORDER BY id LIMIT 900)"
       })
@@ -161,10 +172,87 @@ final class FragmentTest extends EngineTestBase {
   }
 
   @Test
-  void neverDividesATableWithHiddenRows() {
+  void dividesATenantsRowsWithoutChangingTheOrderOfGroups() {
     warehouse.editPolicy("f.t", "p", "tenant = lockstep_claim('tenant')");
+    String sql = "SELECT s, g, count(*), sum(n) FROM f.t GROUP BY 1, 2";
 
-    assertThat(assertSameRows(createCluster(createTenant("1")), createTenant("1"), TOTALS)).isOne();
+    for (String tenant : List.of("1", "2")) {
+      InProcessCluster cluster = createCluster(createTenant(tenant));
+      QueryContext context = cluster.createCoordinatorContext();
+      assertThat(query(context, sql)).isEqualTo(query(createTenant(tenant), sql + " ORDER BY 1, 2"));
+      // The rows of tenant 1 are no reason to divide those of tenant 2.
+      assertThat(cluster.calledNodes.isEmpty()).isEqualTo(tenant.equals("2"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT g FROM f.t ORDER BY g LIMIT 5",
+        "SELECT name FROM f.groups SEMI JOIN f.t USING (g) ORDER BY 1"
+      })
+  void keepsATenantsTiesAndJoinsOnOneNode(String sql) {
+    warehouse.editPolicy("f.t", "p", "tenant = lockstep_claim('tenant')");
+    warehouse.editPolicy("f.groups", "shared", "true");
+
+    assertThat(assertSameRows(createCluster(createTenant("1")), createTenant("1"), sql)).isOne();
+  }
+
+  /** One file of 24 row groups, the first 20 of which have only tenant 1. */
+  private void createLargeFile() {
+    warehouse.createTable("f.large", "tenant INTEGER, id BIGINT");
+    List<Object[]> rows =
+        LongStream.range(0, 2_400).mapToObj(id -> row(id < 2_000 ? 1 : 2, id)).toList();
+    warehouse.write("f.large", warehouse.stagePaddedRows("f.large", rows, 100));
+  }
+
+  @Test
+  void dividesOneFileByItsRowGroups() {
+    createLargeFile();
+    warehouse.editPolicy("f.large", "p", "tenant = lockstep_claim('tenant')");
+
+    for (String sql :
+        List.of(
+            "SELECT id % 3, count(*), sum(id) FROM f.large GROUP BY 1 ORDER BY 1",
+            "SELECT count(*) FROM f.large WHERE id >= 0")) {
+      assertThat(assertSameRows(createCluster(createContext()), sql)).isGreaterThan(2);
+      assertThat(assertSameRows(createCluster(createTenant("1")), createTenant("1"), sql))
+          .isGreaterThan(2);
+      assertThat(assertSameRows(createCluster(createTenant("2")), createTenant("2"), sql)).isOne();
+    }
+  }
+
+  @Test
+  void reusesTheResultsOfUnchangedSlices() {
+    createLargeFile();
+    warehouse.editPolicy("f.large", "p", "tenant = lockstep_claim('tenant')");
+    String sql = "SELECT id %% %d, count(*), sum(id) FROM f.large WHERE id > %d GROUP BY 1 ORDER BY 1";
+    FragmentMetrics metrics = worker.getFragmentMetrics();
+
+    // The bounds prove each of these filters.
+    assertSameRows(createCluster(createContext()), sql.formatted(3, -1));
+    assertSameRows(createCluster(createContext()), sql.formatted(3, -2));
+    assertThat(metrics.getReuseCount()).isZero();
+    assertSameRows(createCluster(createContext()), sql.formatted(3, -3));
+    long reuseCount = metrics.getReuseCount();
+    assertThat(reuseCount).isPositive();
+
+    assertSameRows(createCluster(createContext()), sql.formatted(4, -1));
+    assertSameRows(createCluster(createContext()), sql.formatted(3, 50));
+    assertSameRows(createCluster(createTenant("1")), createTenant("1"), sql.formatted(3, -1));
+    delete("f.large", "id BETWEEN 700 AND 1700");
+    assertSameRows(createCluster(createContext()), sql.formatted(3, -1));
+    assertThat(metrics.getReuseCount()).isEqualTo(reuseCount);
+  }
+
+  @Test
+  void skipsOtherShardsAndRepeatsTheFragmentOfARefusingOne() {
+    InProcessCluster cluster = createCluster(createContext());
+    cluster.divideTables("g", 1, 2);
+    cluster.listNodes().forEach(node -> cluster.errorsByNode.put(node, ErrorCode.OVERLOADED));
+
+    assertThat(assertSameRows(cluster, "SELECT g, sum(n) FROM f.t WHERE g >= 1 GROUP BY 1 ORDER BY 1")).isOne();
+    assertThat(cluster.calledNodes).containsExactlyInAnyOrder("node-1", "node-2", "node-2", "node-3");
   }
 
   @Test

@@ -3,6 +3,10 @@ package dev.lockstep.query.engine;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.expression.Expression.Call;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.fragment.FragmentCluster;
@@ -32,6 +36,8 @@ final class InProcessCluster implements FragmentCluster {
   private final QueryEngine worker;
   private final QueryContext context;
   private final int nodeCount;
+  private String keyName = "";
+  private long[] splitPoints = {};
 
   InProcessCluster(QueryEngine worker, QueryContext context, int nodeCount) {
     this.worker = worker;
@@ -51,6 +57,28 @@ final class InProcessCluster implements FragmentCluster {
   @Override
   public List<String> listNodes() {
     return IntStream.range(0, nodeCount).mapToObj(index -> "node-" + index).toList();
+  }
+
+  @Override
+  public List<Shard> listShards(Table table) {
+    Column key = table.getSchema().findColumn(keyName).orElse(null);
+    List<Shard> shards = new ArrayList<>();
+    for (int index = 0; key != null && index <= splitPoints.length; index++) {
+      Value lower = index == 0 ? null : Value.ofLong(splitPoints[index - 1]);
+      Value upper = index == splitPoints.length ? null : Value.ofLong(splitPoints[index]);
+      Filter range = new Filter.Range(key.id(), lower, true, upper, false);
+      shards.add(
+          index == 0
+              ? new Shard(Filter.or(List.of(range, new Filter.IsNull(key.id()))), List.of(COORDINATOR))
+              : new Shard(range, listNodes().subList(index, index + 2)));
+    }
+    return shards;
+  }
+
+  /** Shard 0 is on the coordinator, and each other has the node of its index and the next. */
+  void divideTables(String newKeyName, long... newSplitPoints) {
+    keyName = newKeyName;
+    splitPoints = newSplitPoints.clone();
   }
 
   @Override

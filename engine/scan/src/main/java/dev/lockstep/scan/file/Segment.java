@@ -257,6 +257,11 @@ public final class Segment implements BoundsSource {
     return rowGroup.index;
   }
 
+  /** Returns the position in the file of the row group's first row. */
+  public long getRowGroupPosition() {
+    return rowGroup.firstPosition;
+  }
+
   /** Identifies a segment within its row group. A slice has the base row of its segment. */
   public long getBaseRow() {
     return baseRow;

@@ -25,7 +25,6 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
-import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.CachedPartials;
@@ -74,6 +73,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   private final IndexCache index;
   private final CachedPartials cachedPartials;
   private final ResidentTables residentTables;
+  private final FragmentScans fragmentScans;
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
@@ -108,6 +108,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
             this::runInBackground,
             this::openWatchedScan,
             this::openInternalScan);
+    this.fragmentScans = new FragmentScans(this::openReservedView, lookupColumns, memory);
     this.watchedPredicates = new WatchedPredicates(memoryBytes / 8, this::removeWatch);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     scheduleSweep(this::evictIdleState, SWEEP_INTERVAL);
@@ -236,33 +237,8 @@ public final class ScanService implements TableScanner, AutoCloseable {
         request);
   }
 
-  /**
-   * Returns the data files of {@code request}. Its key is the first sort column, or the lookup
-   * column.
-   */
-  public List<SelectedFile> listSelectedFiles(ScanContext context, ScanRequest request) {
-    Table table = request.table();
-    Set<Integer> columnIds = new HashSet<>();
-    table.getSchema().getSortColumns().stream().limit(1).map(Column::id).forEach(columnIds::add);
-    findLookupColumn(table.getId()).ifPresent(columnIds::add);
-    TableView view = openReservedView(context, table);
-    CompiledFilter keys = view.compileFilter(request.filter().restrictTo(columnIds));
-    return view.listMatchingEntries(request.filter()).stream()
-        .map(
-            entry ->
-                new SelectedFile(
-                    entry.getEntry().id(),
-                    entry.getFile().location(),
-                    keys.mustMatch(entry) ? entry.getRowCount() : 0))
-        .toList();
-  }
-
-  /**
-   * Scans some of the {@link #listSelectedFiles}. It caches them, but does not follow the table.
-   */
-  public Scan openFragmentScan(ScanContext context, ScanRequest request, Set<Long> entryIds) {
-    return LiveRowScan.openEntries(
-        context, openReservedView(context, request.table()), request, entryIds);
+  public FragmentScans getFragmentScans() {
+    return fragmentScans;
   }
 
   private TableWatch watchTable(Table table) {

@@ -10,6 +10,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.FileSlice;
 import dev.lockstep.scan.FirstRowsRequest;
 import dev.lockstep.scan.KeyDistribution;
 import dev.lockstep.scan.ParquetSplit;
@@ -37,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -170,19 +172,20 @@ public final class LiveRowScan implements Scan {
     rollupListener = listener;
   }
 
-  /** Scans those of the table's data files that have one of {@code entryIds}. All deletes apply. */
-  public static LiveRowScan openEntries(
-      ScanContext context, TableView view, ScanRequest request, Set<Long> entryIds) {
+  /** Scans the rows of {@code request} that are in {@code slices}. All deletes apply. */
+  public static LiveRowScan openSlices(
+      ScanContext context, TableView view, ScanRequest request, Collection<FileSlice> slices) {
+    SliceFilter selected = new SliceFilter(slices);
     List<ScanEntry> entries =
-        view.listMatchingEntries(request.filter()).stream()
-            .filter(entry -> entryIds.contains(entry.getEntry().id()))
-            .toList();
-    return new LiveRowScan(
+        new SliceSelection(context, view, request.filter()).selectEntries(selected);
+    LiveRowScan scan = new LiveRowScan(
         context,
         view,
         request,
         new IndexNode(List.of(), entries),
         new AtomicReference<@Nullable Filter>(request.filter()));
+    scan.queue.setSlices(selected);
+    return scan;
   }
 
   private static IndexNode selectRoot(TableView view, ScanRequest request) {
@@ -208,7 +211,7 @@ public final class LiveRowScan implements Scan {
    */
   public Optional<RollupSplit> splitByRollup(
       RollupRequest rollup, UnaryOperator<List<FileEntry>> replacer) {
-    RollupCoverage coverage = new RollupCoverage(view, deletions, queue.getFilter(), rollup);
+    RollupCoverage coverage = new RollupCoverage(view, root, queue.getSlices(), deletions, queue.getFilter(), rollup);
     rollupListener.accept(rollup, coverage.cacheableFiles);
     if (coverage.partials.isEmpty()) {
       return Optional.empty();
@@ -242,9 +245,10 @@ public final class LiveRowScan implements Scan {
             groupView,
             new ScanRequest(request.table(), rollup.columns(), rollup.filter(), null, null),
             new AtomicReference<@Nullable Filter>());
-    Scan rows =
+    LiveRowScan rows =
         new LiveRowScan(
             context, rowView, request, new IndexNode(List.of(), rawFiles), uncountedFilter);
+    rows.queue.setSlices(queue.getSlices());
     return Optional.of(
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
@@ -439,6 +443,7 @@ public final class LiveRowScan implements Scan {
             uncountedFilter);
     deletions.shareResolvedKeys(pass.deletions);
     pass.queue.narrowFilter(queue.getFilter());
+    pass.queue.setSlices(queue.getSlices());
     if (isReadInFull) {
       pass.expectFullRead();
     }
@@ -466,6 +471,7 @@ public final class LiveRowScan implements Scan {
         split -> {
           boolean isProven =
               split.hasExactRowCount()
+                  && !queue.getSlices().isDivided(split)
                   && queue.getFilter().mustMatch(split)
                   && deletions.hasNoPendingChanges(split);
           OptionalLong rowCount = isProven ? countStoredLiveRows(split) : OptionalLong.empty();

@@ -47,15 +47,18 @@ final class RollupCoverage {
   private final CompiledFilter filter;
 
   RollupCoverage(
-      TableView view, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
+      TableView view, IndexNode root, SliceFilter slices, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
     this.view = view;
     this.rollup = rollup;
     this.deletions = deletions;
     this.filter = filter;
     view.visitEntries(
+        root,
         filter::mayMatch,
         entry -> {
-          if (!entry.getEntry().isDelete() && filter.mayMatch(entry)) {
+          if (slices.isDivided(entry)) {
+            rawFiles.add(entry); // Partial aggregates stand for a whole file.
+          } else if (!entry.getEntry().isDelete() && filter.mayMatch(entry)) {
             addFile(entry);
           }
         });

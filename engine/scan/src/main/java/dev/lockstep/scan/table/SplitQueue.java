@@ -43,6 +43,7 @@ final class SplitQueue {
 
   private volatile CompiledFilter filter;
   private volatile @Nullable KeyThresholds thresholds;
+  private volatile SliceFilter slices = SliceFilter.WHOLE_FILES;
 
   // Guarded by this.
   private Queue<Split> pending;
@@ -114,6 +115,15 @@ final class SplitQueue {
     if (readAhead != null) {
       readAhead.recordThreshold();
     }
+  }
+
+  SliceFilter getSlices() {
+    return slices;
+  }
+
+  /** Call it before the first segment is polled. */
+  void setSlices(SliceFilter newSlices) {
+    slices = newSlices;
   }
 
   /** See {@link Scan#restrictToRange}. */
@@ -347,7 +357,7 @@ final class SplitQueue {
   }
 
   private boolean isSelected(Split split) {
-    if (!filter.mayMatch(split) || view.excludesAllRows(split)) {
+    if (!filter.mayMatch(split) || view.excludesAllRows(split) || slices.excludesSplit(split)) {
       return false;
     }
     boolean isDelete = split instanceof ScanEntry entry && entry.getEntry().isDelete();

@@ -150,7 +150,11 @@ public final class TableView {
 
   /** Visits the entries outside the subtrees that fail {@code subtreeFilter}. It may block. */
   void visitEntries(Predicate<Subtree> subtreeFilter, Consumer<ScanEntry> visitor) {
-    for (List<IndexNode> level = List.of(root); !level.isEmpty(); ) {
+    visitEntries(root, subtreeFilter, visitor);
+  }
+
+  void visitEntries(IndexNode top, Predicate<Subtree> subtreeFilter, Consumer<ScanEntry> visitor) {
+    for (List<IndexNode> level = List.of(top); !level.isEmpty(); ) {
       List<Subtree> selected = new ArrayList<>();
       for (IndexNode node : level) {
         for (ScanEntry entry : node.entries()) {

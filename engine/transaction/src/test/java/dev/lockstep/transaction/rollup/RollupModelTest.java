@@ -12,6 +12,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
+import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.transaction.BaseVersion;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.PlainDuckDb;
@@ -68,7 +69,7 @@ final class RollupModelTest {
     compactor = warehouse.createCompactor(MAX_OUTPUT_BYTES);
     javaEngine =
         new DuckDbQueryEngine(
-            warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).build(),
+            warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).setRowsPerFragment(4).build(),
             warehouse.getStore());
     duckDbEngine =
         new DuckDbQueryEngine(
@@ -102,6 +103,7 @@ final class RollupModelTest {
       }
       long version = warehouse.getLatestVersion();
       expectedByVersion.put(version, checkQueries(createContext(version)));
+      checkFragments(version, /* isSharded= */ step % 2 == 0);
       executeInModel(
           "CREATE OR REPLACE TABLE copy_%d AS SELECT id, seq, tenant, kind, t, n, big, price, speed FROM d.events"
               .formatted(version));
@@ -111,6 +113,10 @@ final class RollupModelTest {
             results.forEach(
                 (sql, expected) -> checkResult(javaEngine, createContext(version), sql, expected)));
     assertExpectedViewsWereUsed();
+    FragmentMetrics fragments = javaEngine.getFragmentMetrics();
+    assertThat(fragments.getShardCallCount()).isGreaterThan(STEP_COUNT);
+    assertThat(fragments.getCallCount() - fragments.getShardCallCount()).isGreaterThan(STEP_COUNT);
+    assertThat(fragments.getFailureCount()).isZero();
     assertThat(compactor.listFailingTableIds()).isEmpty();
     assertThat(Verifier.verifyWarehouse(warehouse.createMaintenanceContext(), _ -> {}).problems())
         .isEmpty();
@@ -294,6 +300,13 @@ final class RollupModelTest {
       }
     }
     return results;
+  }
+
+  private void checkFragments(long version, boolean isSharded) {
+    QueryContext context = createContext(version);
+    QueryContext coordinator =
+        context.toBuilder().setFragmentCluster(new OneEngineCluster(javaEngine, context, isSharded)).build();
+    expectedByVersion.get(version).forEach((sql, expected) -> checkResult(javaEngine, coordinator, sql, expected));
   }
 
   private static void checkResult(

@@ -77,6 +77,14 @@ public final class ComponentMetrics {
         "Parts of statements that were sent to other nodes",
         engine.getFragmentMetrics()::getCallCount);
     metrics.addCounter(
+        "shard_fragments",
+        "Fragments that were sent to the shard of a key range",
+        engine.getFragmentMetrics()::getShardCallCount);
+    metrics.addCounter(
+        "reused_fragment_results",
+        "Slices of files whose aggregates came from the cache",
+        engine.getFragmentMetrics()::getReuseCount);
+    metrics.addCounter(
         "failed_fragments",
         "Fragments that were repeated after a failure",
         engine.getFragmentMetrics()::getFailureCount);

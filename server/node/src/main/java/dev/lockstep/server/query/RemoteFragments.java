@@ -17,10 +17,15 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.query.fragment.FragmentCluster;
 import dev.lockstep.query.fragment.FragmentRequest;
 import dev.lockstep.query.fragment.FragmentResult;
+import dev.lockstep.query.fragment.FragmentRows;
+import dev.lockstep.scan.FileSlice;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.ForwardedFragment;
 import dev.lockstep.server.proto.ForwardedQuery;
@@ -68,6 +73,11 @@ public final class RemoteFragments {
       }
 
       @Override
+      public List<Shard> listShards(Table table) {
+        return List.of();
+      }
+
+      @Override
       public boolean isResponsive(String node) {
         return rpcClient.isResponsive(getAddress(node));
       }
@@ -109,16 +119,39 @@ public final class RemoteFragments {
             page.timeout(),
             ExpectedSchemas.NONE,
             fragment.now());
-    return ForwardedQueries.encodeQuery(principal, request).toBuilder()
-        .setFragment(
-            ForwardedFragment.newBuilder()
-                .addAllParameters(fragment.parameters())
-                .setPlanFingerprint(fragment.planFingerprint())
-                .setNodeIndex(fragment.task().nodeIndex())
-                .setTableIndex(fragment.task().tableIndex())
-                .setMaxResultBytes(fragment.task().maxResultBytes())
-                .addAllEntryIds(fragment.entryIds()))
-        .build();
+    ForwardedFragment.Builder encoded =
+        ForwardedFragment.newBuilder()
+            .addAllParameters(fragment.parameters())
+            .setPlanFingerprint(fragment.planFingerprint())
+            .setNodeIndex(fragment.task().nodeIndex())
+            .setTableIndex(fragment.task().tableIndex())
+            .setMaxResultBytes(fragment.task().maxResultBytes());
+    switch (fragment.rows()) {
+      case FragmentRows.Keys(RowPredicate range) -> encoded.setKeyRange(range.toProto().toByteString());
+      case FragmentRows.Files(List<FileSlice> slices, boolean reusesResults) -> {
+        encoded.setReusesResults(reusesResults);
+        slices.forEach(
+            slice ->
+                encoded.addSlicesBuilder().setEntryId(slice.entryId()).setIndex(slice.index()).setCount(slice.count()));
+      }
+    }
+    return ForwardedQueries.encodeQuery(principal, request).toBuilder().setFragment(encoded).build();
+  }
+
+  private static FragmentRows decodeRows(ForwardedFragment fragment) {
+    if (!fragment.hasKeyRange()) {
+      return new FragmentRows.Files(
+          fragment.getSlicesList().stream()
+              .map(slice -> new FileSlice(slice.getEntryId(), slice.getIndex(), slice.getCount()))
+              .toList(),
+          fragment.getReusesResults());
+    }
+    try {
+      return new FragmentRows.Keys(
+          RowPredicate.fromProto(SchemaProtos.RowPredicate.parseFrom(fragment.getKeyRange())));
+    } catch (InvalidProtocolBufferException e) {
+      throw new LockstepException(ErrorCode.INTERNAL, "malformed key range of a fragment", e);
+    }
   }
 
   static FragmentRequest decodeRequest(QueryRequest request, ForwardedFragment fragment) {
@@ -129,7 +162,7 @@ public final class RemoteFragments {
         fragment.getPlanFingerprint(),
         new FragmentRunner.Task(
             fragment.getNodeIndex(), fragment.getTableIndex(), fragment.getMaxResultBytes()),
-        fragment.getEntryIdsList());
+        decodeRows(fragment));
   }
 
   static FragmentAnswer encodeResult(FragmentResult result) {

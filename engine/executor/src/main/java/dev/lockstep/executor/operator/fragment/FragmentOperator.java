@@ -3,6 +3,7 @@ package dev.lockstep.executor.operator.fragment;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.ExecutionContext;
@@ -11,114 +12,208 @@ import dev.lockstep.executor.operator.Operator;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.operator.ProgressListener;
 import dev.lockstep.executor.operator.ScanOperator;
+import dev.lockstep.executor.operator.group.UsedRollup;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.PlanNode;
-import dev.lockstep.executor.rollup.SplitAggregate;
+import dev.lockstep.executor.plan.SortKey;
+import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.executor.rows.RowBuffer;
+import dev.lockstep.executor.rows.RowSorter;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.scan.vector.Batch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregation that runs as fragments if one of its scans is large, and otherwise as {@code
+ * Rows that fragments compute if one of their scans is large or sharded, and otherwise {@code
  * whole}. It decides at its first read, and no row of a fragment leaves it before all have arrived.
  */
 public final class FragmentOperator implements Operator {
-  /** Decoded groups take several times their encoding, and the merge holds them once more. */
+  /** Decoded rows take several times their encoding, and the merge holds them once more. */
   private static final int MEMORY_BYTES_PER_RESULT_BYTE = 8;
 
   /** The plans whose fragments were in vain, as with too many groups. Keys compare by identity. */
   private static final Cache<PlanNode, Boolean> REFUSED_NODES =
       CacheBuilder.newBuilder().weakKeys().expireAfterWrite(Duration.ofMinutes(5)).build();
 
-  private final PlanNode.Aggregate node;
+  private final PlanNode node;
+  private final SplitPlan split;
   private final Operator whole;
   private final List<ScanOperator> scans;
+  private final List<UsedRollup> rollups;
   private final PlanExecution execution;
   private final FragmentRunner runner;
   private @Nullable Operator chosen;
   private ProgressListener listener = ProgressListener.NONE;
 
-  /** {@code scans} are those below {@code whole}. */
-  public FragmentOperator(
-      PlanNode.Aggregate node,
+  private FragmentOperator(
+      PlanNode node,
+      SplitPlan split,
       Operator whole,
       List<ScanOperator> scans,
+      List<UsedRollup> rollups,
       PlanExecution execution,
       FragmentRunner runner) {
     this.node = node;
+    this.split = split;
     this.whole = whole;
     this.scans = scans;
+    this.rollups = rollups;
     this.execution = execution;
     this.runner = runner;
   }
 
+  /**
+   * Returns {@code whole} itself unless {@code node} has a {@link SplitPlan}.
+   *
+   * @param scans those below {@code whole}
+   * @param rollups those that {@code whole} reads
+   */
+  public static Operator wrapOperator(
+      PlanNode node,
+      Operator whole,
+      List<ScanOperator> scans,
+      List<UsedRollup> rollups,
+      PlanExecution execution,
+      FragmentRunner runner) {
+    SplitPlan split = SplitPlan.splitNode(node).orElse(null);
+    return split == null || split.divisibleScans().isEmpty()
+        ? whole
+        : new FragmentOperator(node, split, whole, scans, rollups, execution, runner);
+  }
+
   private Operator getChosen() {
     if (chosen == null) {
-      chosen = findLargestScan().flatMap(this::tryFragments).orElse(whole);
+      List<PlanNode.TableScan> candidates = new ArrayList<>(split.divisibleScans());
+      candidates.removeIf(scan -> !isWorthDividing(scan));
+      Operator rows = findLargestScan(candidates).flatMap(this::tryFragments).orElse(whole);
+      chosen =
+          Iterables.any(candidates, scan -> runner.isRestricted(scan.tableIndex()))
+              ? sortGroups(rows)
+              : rows;
       chosen.setProgressListener(listener);
     }
     return chosen;
   }
 
-  private Optional<ScanOperator> findLargestScan() {
-    if (needsOnlyMetadata()) {
-      return Optional.empty();
+  private boolean isWorthDividing(PlanNode.TableScan scan) {
+    // Which of a tenant's rows tie, or come first in a join, must not depend on the files.
+    boolean isRestricted = runner.isRestricted(scan.tableIndex());
+    return switch (node) {
+      case PlanNode.Aggregate aggregate ->
+          !needsOnlyMetadata(aggregate) && (!isRestricted || rollups.isEmpty());
+      case PlanNode.TopRows top -> !isRestricted && !followsStoredOrder(top, scan);
+      default -> !isRestricted;
+    };
+  }
+
+  /** One node answers these from row counts, or from the few segments with the extreme bounds. */
+  private static boolean needsOnlyMetadata(PlanNode.Aggregate aggregate) {
+    if (!aggregate.keys().isEmpty() || aggregate.calls().size() != 1) {
+      return false;
     }
-    ScanOperator largest = null;
-    long maxRowCount = 2 * runner.getRowsPerFragment() - 1;
-    for (PlanNode.TableScan divisible : FragmentPlans.listDivisibleScans(node.input())) {
-      List<ScanOperator> matches =
-          scans.stream().filter(scan -> scan.getTableIndex() == divisible.tableIndex()).toList();
-      long rowCount = matches.size() == 1 ? matches.getFirst().getScan().estimateFileRowCount() : 0;
-      if (rowCount > maxRowCount) {
-        largest = matches.getFirst();
+    AggregateCall call = aggregate.calls().getFirst();
+    return call.isColumnBound()
+        || (call.isRowCount()
+            && aggregate.input() instanceof PlanNode.TableScan scan
+            && scan.conjuncts().isEmpty());
+  }
+
+  /** One node reads only the segments with the first times or keys, and so would each fragment. */
+  private boolean followsStoredOrder(PlanNode.TopRows top, PlanNode.TableScan scan) {
+    if (top.sortKeys().isEmpty() || top.sortKeys().getFirst().expression().type().isTimestamp()) {
+      return true;
+    }
+    List<Integer> firstSortColumnId =
+        execution.getTable(scan.tableIndex()).getSchema().getSortColumns().stream()
+            .limit(1)
+            .map(Column::id)
+            .toList();
+    return scans.stream()
+        .filter(operator -> operator.getTableIndex() == scan.tableIndex())
+        .map(operator -> operator.getRequest().orderHint())
+        .anyMatch(hint -> hint != null && firstSortColumnId.contains(hint.columnId()));
+  }
+
+  /**
+   * Whether fragments ran, and where they ended, depends on the hidden rows that share the files.
+   * So the order of the groups must show neither.
+   */
+  private Operator sortGroups(Operator groups) {
+    PlanNode.Aggregate aggregate = (PlanNode.Aggregate) node;
+    if (aggregate.keys().isEmpty()) {
+      return groups;
+    }
+    return execution.createSource(
+        /* isOrdered= */ false,
+        whole::estimateRowCount,
+        () -> {
+          Batch rows = groups.readAllRows(execution.getContext());
+          if (rows.rowCount() <= 1) {
+            return rows;
+          }
+          // Different grouping sets can have equal keys.
+          List<SortKey> keys =
+              aggregate.listColumnRefs().stream()
+                  .limit(aggregate.groupingSets().size() == 1 ? aggregate.keys().size() : Integer.MAX_VALUE)
+                  .map(column -> new SortKey(column, /* descending= */ false, /* nullsFirst= */ false))
+                  .toList();
+          int[] order = new RowSorter(rows.rowCount()).addKeys(keys, rows.vectors()).sortRows();
+          return Batches.copyRows(rows, order, order.length);
+        });
+  }
+
+  private Optional<PlanNode.TableScan> findLargestScan(List<PlanNode.TableScan> candidates) {
+    PlanNode.TableScan largest = null;
+    long maxRowCount = 0;
+    for (PlanNode.TableScan scan : candidates) {
+      boolean hasShards = runner.hasShards(scan.tableIndex());
+      if (hasShards && candidates.size() == 1) {
+        return Optional.of(scan);
+      }
+      long rowCount = estimateFileRowCount(scan.tableIndex());
+      if (rowCount > maxRowCount && (hasShards || rowCount >= 2 * runner.getRowsPerFragment())) {
+        largest = scan;
         maxRowCount = rowCount;
       }
     }
     return Optional.ofNullable(largest);
   }
 
-  /** One node answers these from row counts, or from the few segments with the extreme bounds. */
-  private boolean needsOnlyMetadata() {
-    if (!node.keys().isEmpty() || node.calls().size() != 1) {
-      return false;
+  private long estimateFileRowCount(int tableIndex) {
+    long rowCount = 0;
+    for (ScanOperator scan : Iterables.concat(scans, Lists.transform(rollups, UsedRollup::groups))) {
+      rowCount += scan.getTableIndex() == tableIndex ? scan.getScan().estimateFileRowCount() : 0;
     }
-    AggregateCall call = node.calls().getFirst();
-    return call.isColumnBound()
-        || (call.isRowCount()
-            && node.input() instanceof PlanNode.TableScan scan
-            && scan.conjuncts().isEmpty());
+    return rowCount;
   }
 
-  private Optional<Operator> tryFragments(ScanOperator divided) {
-    SplitAggregate split = SplitAggregate.splitAggregate(node).orElse(null);
+  private Optional<Operator> tryFragments(PlanNode.TableScan divided) {
     int nodeIndex =
         Iterables.indexOf(FragmentPlans.listNodes(execution.getPlan()), this::isOwnNode);
-    if (split == null || nodeIndex < 0 || REFUSED_NODES.getIfPresent(node) != null) {
+    if (nodeIndex < 0 || REFUSED_NODES.getIfPresent(node) != null) {
       return Optional.empty();
     }
+    int tableIndex = divided.tableIndex();
     ExecutionContext context = execution.getContext();
     FragmentRunner.Task task =
         new FragmentRunner.Task(
-            nodeIndex,
-            divided.getTableIndex(),
-            context.getMemoryLimitBytes() / MEMORY_BYTES_PER_RESULT_BYTE);
+            nodeIndex, tableIndex, context.getMemoryLimitBytes() / MEMORY_BYTES_PER_RESULT_BYTE);
+    FragmentRunner.DividedScan scan =
+        new FragmentRunner.DividedScan(
+            execution.planScan(divided).request(),
+            Iterables.tryFind(rollups, used -> used.tableIndex() == tableIndex).orNull(),
+            () ->
+                scans.stream()
+                    .filter(other -> other.getTableIndex() != tableIndex)
+                    .mapToLong(ScanOperator::estimateMaxRowCount)
+                    .sum());
     MemoryScope memory = new MemoryScope(context);
     try {
-      return runner
-          .runFragments(
-              task,
-              divided.getRequest(),
-              () ->
-                  scans.stream()
-                      .filter(scan -> !scan.equals(divided))
-                      .mapToLong(ScanOperator::estimateMaxRowCount)
-                      .sum(),
-              scanner -> execution.computeFragment(task, scanner))
-          .map(results -> mergeGroups(split, results, memory));
+      return runner.runFragments(task, scan).map(results -> mergeResults(results, memory));
     } catch (UnsupportedPlanException e) {
       if (FragmentRunner.UNCONFIRMED_VERSION.equals(e.getMessage())) {
         throw e;
@@ -135,10 +230,10 @@ public final class FragmentOperator implements Operator {
     return other == node;
   }
 
-  private Operator mergeGroups(SplitAggregate split, List<byte[]> results, MemoryScope memory) {
-    RowBuffer groups = new RowBuffer(memory);
-    results.forEach(bytes -> FragmentCodec.decodeRows(bytes, split.partial().listTypes(), groups));
-    Batch merged = execution.mergeFragments(split.merge(), groups.getRows(), memory);
+  private Operator mergeResults(List<byte[]> results, MemoryScope memory) {
+    RowBuffer rows = new RowBuffer(memory);
+    results.forEach(bytes -> FragmentCodec.decodeRows(bytes, split.partial().listTypes(), rows));
+    Batch merged = execution.mergeFragments(split.merge(), rows.getRows(), memory);
     return execution.createSource(
         /* isOrdered= */ false, () -> (long) merged.rowCount(), () -> merged);
   }

@@ -1,13 +1,13 @@
 package dev.lockstep.executor.operator.fragment;
 
-import dev.lockstep.scan.Scan;
+import dev.lockstep.executor.operator.group.UsedRollup;
 import dev.lockstep.scan.ScanRequest;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Divides the files of a scan among nodes, for the statement that one execution runs. */
+/** Divides the rows of a scan among nodes, for the statement that one execution runs. */
 public interface FragmentRunner {
   /** Ends a statement whose version is only a guess, so that it runs again once that is checked. */
   String UNCONFIRMED_VERSION = "fragments of an unconfirmed version";
@@ -15,26 +15,35 @@ public interface FragmentRunner {
   /**
    * What each fragment computes.
    *
-   * @param nodeIndex the position of the aggregation in {@link FragmentPlans#listNodes}
-   * @param tableIndex the scan whose files are divided
-   * @param maxResultBytes bounds the encoded groups of all fragments together
+   * @param nodeIndex the position of the split node in {@link FragmentPlans#listNodes}
+   * @param tableIndex the scan whose rows are divided
+   * @param maxResultBytes bounds the encoded results of all fragments together
    */
   record Task(int nodeIndex, int tableIndex, long maxResultBytes) {}
+
+  /**
+   * The scan to divide.
+   *
+   * @param view the materialized view that one node would use for it, if any
+   * @param repeatedRowCount the rows of other tables, which each fragment reads in full
+   */
+  record DividedScan(
+      ScanRequest request, @Nullable UsedRollup view, LongSupplier repeatedRowCount) {}
+
+  /** Returns whether a policy may hide rows of a table. */
+  boolean isRestricted(int tableIndex);
+
+  /** Returns whether other nodes hold the recent rows of a table, by ranges of its key. */
+  boolean hasShards(int tableIndex);
 
   /** Returns the rows that justify one fragment. */
   long getRowsPerFragment();
 
   /**
-   * Returns the groups of each fragment in a fixed order, in the form of {@link FragmentCodec}, or
-   * empty if the files of {@code request} are too few.
+   * Returns the result of each fragment in a fixed order, in the form of {@link FragmentCodec}, or
+   * empty if one node should read all rows.
    *
-   * @param repeatedRowCount the rows of other tables, which each fragment reads in full
-   * @param localRunner computes one fragment here, given the scanner of its files
-   * @throws UnsupportedPlanException if a fragment needs DuckDB, or its groups are too many
+   * @throws UnsupportedPlanException if a fragment needs DuckDB, or its result is too large
    */
-  Optional<List<byte[]>> runFragments(
-      Task task,
-      ScanRequest request,
-      LongSupplier repeatedRowCount,
-      Function<Function<ScanRequest, Scan>, byte[]> localRunner);
+  Optional<List<byte[]>> runFragments(Task task, DividedScan scan);
 }

@@ -21,6 +21,7 @@ import dev.lockstep.executor.rollup.TableRows;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
@@ -53,7 +54,7 @@ public final class RollupScans {
   private final List<List<Constant>> parameters;
   private final List<Supplier<RollupDecision>> decisions = new ArrayList<>();
   private final IdentityHashMap<PlanNode.TableScan, Operator> operators = new IdentityHashMap<>(2);
-  private final List<ScanOperator> groupScans = new ArrayList<>();
+  private final List<UsedRollup> usedRollups = new ArrayList<>();
 
   public RollupScans(PlanExecution execution, List<Table> tables, List<List<Constant>> parameters) {
     this.execution = execution;
@@ -62,7 +63,12 @@ public final class RollupScans {
   }
 
   public int countUsedRollups() {
-    return groupScans.size();
+    return usedRollups.size();
+  }
+
+  /** Omits the first {@code skippedCount}. */
+  public List<UsedRollup> listUsedRollups(int skippedCount) {
+    return List.copyOf(usedRollups.subList(skippedCount, usedRollups.size()));
   }
 
   public List<RollupDecision> getDecisions() {
@@ -139,17 +145,21 @@ public final class RollupScans {
     PlanNode.Project projection = sources.wholeBucketRows().createPlan(schema);
     ScanPlan rows = planInput(projection);
     ScanPlan groups = execution.planScan(sources.groups());
+    int tableIndex = rows.node().tableIndex();
+    Filter keyRange = execution.getKeyRange(tableIndex);
+    checkSupported(
+        keyRange.isAll() || match.definition().getGroupedColumnIds().containsAll(keyRange.getColumnIds()),
+        "the view does not group by the shard key");
     RollupSplit split =
         execution
-            .getContext()
-            .openScan(rows.request())
+            .openScan(tableIndex, rows.request())
             .splitByRollup(
                 new RollupRequest(
                     rollup.id(),
                     match.definition().getSchema(),
                     match.definition().getGroupedColumnIds(),
                     groups.request().columns(),
-                    groups.request().filter(),
+                    Filter.and(List.of(groups.request().filter(), keyRange)),
                     new RollupAggregator(table, rollup),
                     /* usesCachedPartials= */ true))
             .orElseThrow(
@@ -169,8 +179,7 @@ public final class RollupScans {
         edgeRows == null
             ? 0
             : execution
-                .getContext()
-                .openScan(planInput(edgeRows.createPlan(candidate.table.getSchema())).request())
+                .openScan(candidate.rows.node().tableIndex(), planInput(edgeRows.createPlan(candidate.table.getSchema())).request())
                 .estimateRowCount();
     return candidate.split.groups().estimateRowCount()
         + candidate.split.rows().estimateRowCount()
@@ -180,14 +189,17 @@ public final class RollupScans {
   private Operator createOperator(Candidate candidate) {
     ExecutionContext context = execution.getContext();
     // The execution lists only the scans of rows, whose filters together cover the groups too.
-    groupScans.add(
-        new ScanOperator(
-            candidate.groups.node().tableIndex(),
-            candidate.groups.request(),
-            candidate.split.groups(),
-            context));
+    int tableIndex = candidate.groups.node().tableIndex();
+    ScanOperator groups =
+        new ScanOperator(tableIndex, candidate.groups.request(), candidate.split.groups(), execution);
+    usedRollups.add(
+        new UsedRollup(
+            tableIndex,
+            candidate.rollup.id(),
+            candidate.match.definition().getGroupedColumnIds(),
+            groups));
     List<Operator> inputs = new ArrayList<>();
-    inputs.add(candidate.groups.applyResidual(groupScans.getLast(), context));
+    inputs.add(candidate.groups.applyResidual(groups, context));
     inputs.add(
         new ProjectOperator(
             execution.addScan(candidate.rows, candidate.split.rows()),
@@ -201,6 +213,6 @@ public final class RollupScans {
   }
 
   public void close() {
-    groupScans.forEach(ScanOperator::close);
+    usedRollups.forEach(used -> used.groups().close());
   }
 }
