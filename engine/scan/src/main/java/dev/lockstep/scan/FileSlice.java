@@ -10,5 +10,4 @@ public record FileSlice(long entryId, int index, int count) {
   public FileSlice {
     checkArgument(index >= 0 && index < count, "index=%s is not below count=%s", index, count);
   }
-
 }

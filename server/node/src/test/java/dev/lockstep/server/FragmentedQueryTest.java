@@ -97,18 +97,22 @@ class FragmentedQueryTest {
 
   @Test
   void dividesTheRowsOfALargeTenant() {
-    gateway.commitSql("CREATE POLICY own ON d.t USING (tenant = lockstep_claim('tenant'))").expectOk();
+    gateway
+        .commitSql("CREATE POLICY own ON d.t USING (tenant = lockstep_claim('tenant'))")
+        .expectOk();
     ApiResponse response = createTenant().query("SELECT n % 2, count(*) FROM d.t GROUP BY 1");
 
     assertThat(response.expectRows()).isEqualTo("[[0,600],[1,600]]");
-    assertThat(response.getJson().requiredAt("/results/0/stats")).hasToString("{\"executor\":\"java\"}");
+    assertThat(response.getJson().requiredAt("/results/0/stats"))
+        .hasToString("{\"executor\":\"java\"}");
     assertThat(sumMetric("lockstep_fragments_total")).isPositive();
     assertThat(sumMetric("lockstep_failed_fragments_total")).isZero();
   }
 
   private TestClient createTenant() {
     String request = "{\"name\": \"one\", \"read\": [\"d\"], \"claims\": {\"tenant\": \"1\"}}";
-    return gateway.withToken(gateway.send("POST", "/v1/tokens", request).getJson().required("token").asText());
+    return gateway.withToken(
+        gateway.send("POST", "/v1/tokens", request).getJson().required("token").asText());
   }
 
   @Test

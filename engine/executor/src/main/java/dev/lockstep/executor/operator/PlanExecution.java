@@ -66,7 +66,8 @@ public final class PlanExecution implements BatchSource {
   private final List<ScanOperator> scans = new ArrayList<>();
   private final Map<Integer, SharedRows> ctes = new HashMap<>();
   private final IdentityHashMap<PlanNode, FirstRowsDemand> demandsByScan = new IdentityHashMap<>(1);
-  private final IdentityHashMap<PlanNode, PlanNode.Join> semiJoinsByRight = new IdentityHashMap<>(1);
+  private final IdentityHashMap<PlanNode, PlanNode.Join> semiJoinsByRight =
+      new IdentityHashMap<>(1);
   private final @Nullable RollupScans rollups;
   private final boolean rewritesPlan;
   private final PlanNode plan;
@@ -123,7 +124,7 @@ public final class PlanExecution implements BatchSource {
     this.rewritesPlan = rewritesPlan;
     this.rollups =
         (rewritesPlan || fragmentInputs instanceof FragmentInputs.Rows)
- && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
+                && Iterables.any(tables, table -> !table.getSchema().rollups().isEmpty())
             ? new RollupScans(this, tables, parameters)
             : null;
     this.context = context;

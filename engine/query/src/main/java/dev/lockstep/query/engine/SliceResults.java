@@ -85,6 +85,7 @@ final class SliceResults {
   }
 
   /** Returns null if the slice should be read together with the others. */
+  @SuppressWarnings("ReferenceEquality")
   private byte @Nullable [] findResult(FileSlice slice, Object key) {
     byte[] cached = scans.findResult(key);
     if (cached == null) {

@@ -158,7 +158,8 @@ final class StatementFragments implements FragmentRunner {
       case FragmentRows.Keys(RowPredicate range) ->
           stage.computeResult(runContext, range.filter(), runContext::openScan);
       case FragmentRows.Files files ->
-          new SliceResults(components, runContext, statement.sources().get(task.tableIndex()), stage)
+          new SliceResults(
+                  components, runContext, statement.sources().get(task.tableIndex()), stage)
               .computeResult(files, task.maxResultBytes());
     };
   }

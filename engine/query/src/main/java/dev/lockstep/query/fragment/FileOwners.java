@@ -58,13 +58,16 @@ final class FileOwners {
       return List.of();
     }
     String self = cluster.getOwnName();
-    ListMultimap<String, FileSlice> slicesByNode = MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<String, FileSlice> slicesByNode =
+        MultimapBuilder.treeKeys().arrayListValues().build();
     items.stream().filter(this::isLocal).forEach(item -> slicesByNode.put(self, item.slice()));
     Map<String, Long> rowCounts = new HashMap<>();
     double maxRowCount = MAX_LOAD_FACTOR * rowCount / candidates.size();
     for (SliceSelection.Item item : shared) {
-      long key = hashText(item.location().objectKey()) + item.location().offset() + item.slice().index();
-      String owner = chooseOwner(rankNodes(candidates, key), rowCounts, maxRowCount - item.rowCount());
+      long key =
+          hashText(item.location().objectKey()) + item.location().offset() + item.slice().index();
+      String owner =
+          chooseOwner(rankNodes(candidates, key), rowCounts, maxRowCount - item.rowCount());
       rowCounts.merge(owner, item.rowCount(), Long::sum);
       slicesByNode.put(owner, item.slice());
     }

@@ -83,7 +83,8 @@ public final class FragmentPlanner {
                 || files.countHistoryRows() <= rowCount / ROWS_PER_HISTORY_ROW;
     return isSuitable
         && rowCount > 0
-        && scan.repeatedRowCount().getAsLong() <= Math.max(rowsPerFragment, rowCount / shards.size());
+        && scan.repeatedRowCount().getAsLong()
+            <= Math.max(rowsPerFragment, rowCount / shards.size());
   }
 
   private List<Assignment> assignShards(Table table, List<FragmentCluster.Shard> shards) {

@@ -168,7 +168,8 @@ public final class FragmentScheduler {
     metrics.failureCount.increment();
     requireNonNull(part.callsByNode.remove(node)).close();
     boolean isSubstituteUseful =
-        error.getCode() == ErrorCode.UNAVAILABLE || part.assignment.rows() instanceof FragmentRows.Keys;
+        error.getCode() == ErrorCode.UNAVAILABLE
+            || part.assignment.rows() instanceof FragmentRows.Keys;
     if (isSubstituteUseful && !part.hasUsedSubstitute) {
       useSubstitute(part);
     }
@@ -190,7 +191,8 @@ public final class FragmentScheduler {
     }
     Duration delay =
         Comparators.max(
-            MIN_HEDGE_DELAY, finishTimes.get(finishTimes.size() / 2).multipliedBy(HEDGE_DELAY_FACTOR));
+            MIN_HEDGE_DELAY,
+            finishTimes.get(finishTimes.size() / 2).multipliedBy(HEDGE_DELAY_FACTOR));
     Optional<Part> late =
         parts.stream()
             .filter(part -> part.groups == null && !part.hasUsedSubstitute)

@@ -230,9 +230,14 @@ final class ExecutorDifferentialTest {
     assertThat(forcedOutcomes.count(EQUAL_IN_DUCKDB)).isGreaterThan(forcedOutcomes.size() * 3 / 4);
     QueryMetrics metrics = residentEngine.getMetrics();
     assertThat(metrics.residentScanCount()).isGreaterThan(metrics.scanCount() / 4);
+    assertFragmentsRan(isTenant, shapeCount);
+  }
+
+  /** Few row groups of the generated tables have only one tenant's rows. */
+  private void assertFragmentsRan(boolean isTenant, int shapeCount) {
     FragmentMetrics fragments = fragmentEngine.getFragmentMetrics();
-    assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(isTenant ? 0 : shapeCount);
     if (!isTenant) {
+      assertThat(fragments.getCallCount()).isGreaterThanOrEqualTo(shapeCount);
       assertThat(fragments.getShardCallCount()).isGreaterThanOrEqualTo(shapeCount / 4);
       assertThat(fragments.getReuseCount()).isPositive();
     }
@@ -264,6 +269,11 @@ final class ExecutorDifferentialTest {
     InProcessCluster cluster = new InProcessCluster(fragmentEngine, context, 4);
     if (++fragmentedStatementCount % 2 == 0) {
       cluster.divideTables("code_", 2, 4);
+    }
+    // The third run takes the results of unchanged files from the cache.
+    for (int run = 0; run < 2 && fragmentedStatementCount % 8 == 1; run++) {
+      var _ =
+          fragmentEngine.execute(cluster.createCoordinatorContext(), sql, parameters).readAllRows();
     }
     return fragmentEngine.execute(cluster.createCoordinatorContext(), sql, parameters);
   }

@@ -179,7 +179,8 @@ final class FragmentTest extends EngineTestBase {
     for (String tenant : List.of("1", "2")) {
       InProcessCluster cluster = createCluster(createTenant(tenant));
       QueryContext context = cluster.createCoordinatorContext();
-      assertThat(query(context, sql)).isEqualTo(query(createTenant(tenant), sql + " ORDER BY 1, 2"));
+      assertThat(query(context, sql))
+          .isEqualTo(query(createTenant(tenant), sql + " ORDER BY 1, 2"));
       // The rows of tenant 1 are no reason to divide those of tenant 2.
       assertThat(cluster.calledNodes.isEmpty()).isEqualTo(tenant.equals("2"));
     }
@@ -226,7 +227,8 @@ final class FragmentTest extends EngineTestBase {
   void reusesTheResultsOfUnchangedSlices() {
     createLargeFile();
     warehouse.editPolicy("f.large", "p", "tenant = lockstep_claim('tenant')");
-    String sql = "SELECT id %% %d, count(*), sum(id) FROM f.large WHERE id > %d GROUP BY 1 ORDER BY 1";
+    String sql =
+        "SELECT id %% %d, count(*), sum(id) FROM f.large WHERE id > %d GROUP BY 1 ORDER BY 1";
     FragmentMetrics metrics = worker.getFragmentMetrics();
 
     // The bounds prove each of these filters.
@@ -251,8 +253,11 @@ final class FragmentTest extends EngineTestBase {
     cluster.divideTables("g", 1, 2);
     cluster.listNodes().forEach(node -> cluster.errorsByNode.put(node, ErrorCode.OVERLOADED));
 
-    assertThat(assertSameRows(cluster, "SELECT g, sum(n) FROM f.t WHERE g >= 1 GROUP BY 1 ORDER BY 1")).isOne();
-    assertThat(cluster.calledNodes).containsExactlyInAnyOrder("node-1", "node-2", "node-2", "node-3");
+    assertThat(
+            assertSameRows(cluster, "SELECT g, sum(n) FROM f.t WHERE g >= 1 GROUP BY 1 ORDER BY 1"))
+        .isOne();
+    assertThat(cluster.calledNodes)
+        .containsExactlyInAnyOrder("node-1", "node-2", "node-2", "node-3");
   }
 
   @Test

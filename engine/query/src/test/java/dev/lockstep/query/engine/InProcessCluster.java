@@ -69,7 +69,8 @@ final class InProcessCluster implements FragmentCluster {
       Filter range = new Filter.Range(key.id(), lower, true, upper, false);
       shards.add(
           index == 0
-              ? new Shard(Filter.or(List.of(range, new Filter.IsNull(key.id()))), List.of(COORDINATOR))
+              ? new Shard(
+                  Filter.or(List.of(range, new Filter.IsNull(key.id()))), List.of(COORDINATOR))
               : new Shard(range, listNodes().subList(index, index + 2)));
     }
     return shards;

@@ -17,7 +17,9 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The scans of a node for statements that several nodes share. It follows no table. Thread-safe. */
+/**
+ * The scans of a node for statements that several nodes share. It follows no table. Thread-safe.
+ */
 public final class FragmentScans {
   /** A key holds a file's bounds and a statement's expressions. */
   private static final int KEY_BYTES = 2 << 10;
@@ -36,7 +38,8 @@ public final class FragmentScans {
   }
 
   public SliceSelection selectFiles(ScanContext context, ScanRequest request) {
-    return new SliceSelection(context, viewOpener.apply(context, request.table()), request.filter());
+    return new SliceSelection(
+        context, viewOpener.apply(context, request.table()), request.filter());
   }
 
   /** Returns the first sort column and the lookup column, as far as the table has them. */

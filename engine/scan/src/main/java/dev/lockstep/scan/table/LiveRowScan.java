@@ -178,12 +178,13 @@ public final class LiveRowScan implements Scan {
     SliceFilter selected = new SliceFilter(slices);
     List<ScanEntry> entries =
         new SliceSelection(context, view, request.filter()).selectEntries(selected);
-    LiveRowScan scan = new LiveRowScan(
-        context,
-        view,
-        request,
-        new IndexNode(List.of(), entries),
-        new AtomicReference<@Nullable Filter>(request.filter()));
+    LiveRowScan scan =
+        new LiveRowScan(
+            context,
+            view,
+            request,
+            new IndexNode(List.of(), entries),
+            new AtomicReference<@Nullable Filter>(request.filter()));
     scan.queue.setSlices(selected);
     return scan;
   }
@@ -211,7 +212,8 @@ public final class LiveRowScan implements Scan {
    */
   public Optional<RollupSplit> splitByRollup(
       RollupRequest rollup, UnaryOperator<List<FileEntry>> replacer) {
-    RollupCoverage coverage = new RollupCoverage(view, root, queue.getSlices(), deletions, queue.getFilter(), rollup);
+    RollupCoverage coverage =
+        new RollupCoverage(view, root, queue.getSlices(), deletions, queue.getFilter(), rollup);
     rollupListener.accept(rollup, coverage.cacheableFiles);
     if (coverage.partials.isEmpty()) {
       return Optional.empty();

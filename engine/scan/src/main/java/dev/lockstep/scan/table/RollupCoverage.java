@@ -47,7 +47,12 @@ final class RollupCoverage {
   private final CompiledFilter filter;
 
   RollupCoverage(
-      TableView view, IndexNode root, SliceFilter slices, DeletionVectors deletions, CompiledFilter filter, RollupRequest rollup) {
+      TableView view,
+      IndexNode root,
+      SliceFilter slices,
+      DeletionVectors deletions,
+      CompiledFilter filter,
+      RollupRequest rollup) {
     this.view = view;
     this.rollup = rollup;
     this.deletions = deletions;

@@ -43,6 +43,7 @@ final class SliceFilter {
 
   /** Uses the start of the row group, since its segments depend on the node's heap. */
   static int findIndex(ScanEntry file, Segment segment, int sliceCount) {
-    return (int) Math.min(sliceCount - 1, segment.getRowGroupPosition() * sliceCount / file.getRowCount());
+    return (int)
+        Math.min(sliceCount - 1, segment.getRowGroupPosition() * sliceCount / file.getRowCount());
   }
 }

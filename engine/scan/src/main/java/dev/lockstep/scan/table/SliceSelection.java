@@ -88,7 +88,8 @@ public final class SliceSelection {
    * @param keyColumnIds the columns of which a lookup selects few values
    * @param rollupId the view whose partial aggregates the scan prefers, if any
    */
-  public List<Item> listSlices(Set<Integer> keyColumnIds, long rowsPerSlice, OptionalLong rollupId) {
+  public List<Item> listSlices(
+      Set<Integer> keyColumnIds, long rowsPerSlice, OptionalLong rollupId) {
     CompiledFilter keys = view.compileFilter(filter.restrictTo(keyColumnIds));
     Set<ScanEntry> mixed =
         rollupId.isPresent()
@@ -124,7 +125,9 @@ public final class SliceSelection {
     view.getStore()
         .loadRanges(
             context,
-            files.stream().flatMap(file -> file.getHandle().listRequiredRanges().stream()).toList());
+            files.stream()
+                .flatMap(file -> file.getHandle().listRequiredRanges().stream())
+                .toList());
     return Set.copyOf(files);
   }
 
@@ -156,8 +159,7 @@ public final class SliceSelection {
     List<Filter> conjuncts = listConjuncts(filter);
     Map<FileSlice, Object> identities = new HashMap<>();
     for (ScanEntry entry : selectEntries(selected)) {
-      if (entry.getRowCount() >= minRowCount
-          && deletions.hasNoPendingChanges(entry)) {
+      if (entry.getRowCount() >= minRowCount && deletions.hasNoPendingChanges(entry)) {
         // Without the conjuncts that the bounds prove, the window of a dashboard may move.
         List<Filter> undecided = new ArrayList<>(conjuncts);
         undecided.removeIf(conjunct -> view.compileFilter(conjunct).mustMatch(entry));
@@ -165,7 +167,11 @@ public final class SliceSelection {
           identities.put(
               slice,
               new SliceRows(
-                  view.getTable().getId(), view.getSchema().id(), entry.getFile(), slice, undecided));
+                  view.getTable().getId(),
+                  view.getSchema().id(),
+                  entry.getFile(),
+                  slice,
+                  undecided));
         }
       }
     }

@@ -69,7 +69,10 @@ final class RollupModelTest {
     compactor = warehouse.createCompactor(MAX_OUTPUT_BYTES);
     javaEngine =
         new DuckDbQueryEngine(
-            warehouse.createQueryConfig("java").toBuilder().setRowsPerWorker(64).setRowsPerFragment(4).build(),
+            warehouse.createQueryConfig("java").toBuilder()
+                .setRowsPerWorker(64)
+                .setRowsPerFragment(4)
+                .build(),
             warehouse.getStore());
     duckDbEngine =
         new DuckDbQueryEngine(
@@ -305,8 +308,12 @@ final class RollupModelTest {
   private void checkFragments(long version, boolean isSharded) {
     QueryContext context = createContext(version);
     QueryContext coordinator =
-        context.toBuilder().setFragmentCluster(new OneEngineCluster(javaEngine, context, isSharded)).build();
-    expectedByVersion.get(version).forEach((sql, expected) -> checkResult(javaEngine, coordinator, sql, expected));
+        context.toBuilder()
+            .setFragmentCluster(new OneEngineCluster(javaEngine, context, isSharded))
+            .build();
+    expectedByVersion
+        .get(version)
+        .forEach((sql, expected) -> checkResult(javaEngine, coordinator, sql, expected));
   }
 
   private static void checkResult(

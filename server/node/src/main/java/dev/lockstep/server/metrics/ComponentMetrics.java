@@ -7,6 +7,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.RequestType;
 import java.util.Map;
@@ -72,26 +73,7 @@ public final class ComponentMetrics {
         () -> engine.getMetrics().fallbackCount());
     metrics.addCounter(
         "executor.plans", "Misses of the plan cache", () -> engine.getMetrics().planCount());
-    metrics.addCounter(
-        "fragments",
-        "Parts of statements that were sent to other nodes",
-        engine.getFragmentMetrics()::getCallCount);
-    metrics.addCounter(
-        "shard_fragments",
-        "Fragments that were sent to the shard of a key range",
-        engine.getFragmentMetrics()::getShardCallCount);
-    metrics.addCounter(
-        "reused_fragment_results",
-        "Slices of files whose aggregates came from the cache",
-        engine.getFragmentMetrics()::getReuseCount);
-    metrics.addCounter(
-        "failed_fragments",
-        "Fragments that were repeated after a failure",
-        engine.getFragmentMetrics()::getFailureCount);
-    metrics.addCounter(
-        "hedged_fragments",
-        "Late fragments that were also sent to a second node",
-        engine.getFragmentMetrics()::getHedgeCount);
+    registerFragments(metrics, engine.getFragmentMetrics());
     metrics.addCounter("scans", "Table scans", () -> engine.getMetrics().scanCount());
     metrics.addCounter(
         "cold_scans",
@@ -175,5 +157,26 @@ public final class ComponentMetrics {
         "witnesses_enabled",
         "1 if latest reads ask the witnesses instead of the catalog",
         () -> commits.getHeadTracker().hasWitnesses() ? 1 : 0);
+  }
+
+  private static void registerFragments(NodeMetrics metrics, FragmentMetrics fragments) {
+    metrics.addCounter(
+        "fragments", "Parts of statements that were sent to other nodes", fragments::getCallCount);
+    metrics.addCounter(
+        "shard_fragments",
+        "Fragments that were sent to the shard of a key range",
+        fragments::getShardCallCount);
+    metrics.addCounter(
+        "reused_fragment_results",
+        "Slices of files whose aggregates came from the cache",
+        fragments::getReuseCount);
+    metrics.addCounter(
+        "failed_fragments",
+        "Fragments that were repeated after a failure",
+        fragments::getFailureCount);
+    metrics.addCounter(
+        "hedged_fragments",
+        "Late fragments that were also sent to a second node",
+        fragments::getHedgeCount);
   }
 }

@@ -127,15 +127,22 @@ public final class RemoteFragments {
             .setTableIndex(fragment.task().tableIndex())
             .setMaxResultBytes(fragment.task().maxResultBytes());
     switch (fragment.rows()) {
-      case FragmentRows.Keys(RowPredicate range) -> encoded.setKeyRange(range.toProto().toByteString());
+      case FragmentRows.Keys(RowPredicate range) ->
+          encoded.setKeyRange(range.toProto().toByteString());
       case FragmentRows.Files(List<FileSlice> slices, boolean reusesResults) -> {
         encoded.setReusesResults(reusesResults);
         slices.forEach(
             slice ->
-                encoded.addSlicesBuilder().setEntryId(slice.entryId()).setIndex(slice.index()).setCount(slice.count()));
+                encoded
+                    .addSlicesBuilder()
+                    .setEntryId(slice.entryId())
+                    .setIndex(slice.index())
+                    .setCount(slice.count()));
       }
     }
-    return ForwardedQueries.encodeQuery(principal, request).toBuilder().setFragment(encoded).build();
+    return ForwardedQueries.encodeQuery(principal, request).toBuilder()
+        .setFragment(encoded)
+        .build();
   }
 
   private static FragmentRows decodeRows(ForwardedFragment fragment) {

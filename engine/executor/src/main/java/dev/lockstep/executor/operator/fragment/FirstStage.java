@@ -74,7 +74,8 @@ public final class FirstStage {
             steps.add(Map.entry(bindExpression(filter.predicate()), filter.outputs()));
         case PlanNode.TableScan scan -> {
           ScanPlan scanPlan =
-              ScanPlan.create(scan, bindExpressions(scan.conjuncts()), tables.get(scan.tableIndex()));
+              ScanPlan.create(
+                  scan, bindExpressions(scan.conjuncts()), tables.get(scan.tableIndex()));
           List<Object> computation =
               List.of(
                   steps,

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,8 +135,8 @@ public final class FragmentOperator implements Operator {
             .toList();
     return scans.stream()
         .filter(operator -> operator.getTableIndex() == scan.tableIndex())
-        .map(operator -> operator.getRequest().orderHint())
-        .anyMatch(hint -> hint != null && firstSortColumnId.contains(hint.columnId()));
+        .flatMap(operator -> Stream.ofNullable(operator.getRequest().orderHint()))
+        .anyMatch(hint -> firstSortColumnId.contains(hint.columnId()));
   }
 
   /**
@@ -158,8 +159,13 @@ public final class FragmentOperator implements Operator {
           // Different grouping sets can have equal keys.
           List<SortKey> keys =
               aggregate.listColumnRefs().stream()
-                  .limit(aggregate.groupingSets().size() == 1 ? aggregate.keys().size() : Integer.MAX_VALUE)
-                  .map(column -> new SortKey(column, /* descending= */ false, /* nullsFirst= */ false))
+                  .limit(
+                      aggregate.groupingSets().size() == 1
+                          ? aggregate.keys().size()
+                          : Integer.MAX_VALUE)
+                  .map(
+                      column ->
+                          new SortKey(column, /* descending= */ false, /* nullsFirst= */ false))
                   .toList();
           int[] order = new RowSorter(rows.rowCount()).addKeys(keys, rows.vectors()).sortRows();
           return Batches.copyRows(rows, order, order.length);
@@ -185,7 +191,8 @@ public final class FragmentOperator implements Operator {
 
   private long estimateFileRowCount(int tableIndex) {
     long rowCount = 0;
-    for (ScanOperator scan : Iterables.concat(scans, Lists.transform(rollups, UsedRollup::groups))) {
+    for (ScanOperator scan :
+        Iterables.concat(scans, Lists.transform(rollups, UsedRollup::groups))) {
       rowCount += scan.getTableIndex() == tableIndex ? scan.getScan().estimateFileRowCount() : 0;
     }
     return rowCount;

@@ -48,7 +48,12 @@ record SplitPlan(List<PlanNode.TableScan> divisibleScans, PlanNode partial, Plan
 
   private static Optional<SplitPlan> splitAggregate(PlanNode.Aggregate aggregate) {
     return SplitAggregate.splitAggregate(aggregate)
-        .map(split -> new SplitPlan(FragmentPlans.listDivisibleScans(aggregate.input()), split.partial(), split.merge()));
+        .map(
+            split ->
+                new SplitPlan(
+                    FragmentPlans.listDivisibleScans(aggregate.input()),
+                    split.partial(),
+                    split.merge()));
   }
 
   /** Grouping would also equate values that a join's expressions can tell apart, as -0.0 and 0. */

@@ -18,10 +18,10 @@ import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.rollup.RollupMatch;
 import dev.lockstep.executor.rollup.RollupMatcher;
 import dev.lockstep.executor.rollup.TableRows;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.RollupSplit;
@@ -148,7 +148,8 @@ public final class RollupScans {
     int tableIndex = rows.node().tableIndex();
     Filter keyRange = execution.getKeyRange(tableIndex);
     checkSupported(
-        keyRange.isAll() || match.definition().getGroupedColumnIds().containsAll(keyRange.getColumnIds()),
+        keyRange.isAll()
+            || match.definition().getGroupedColumnIds().containsAll(keyRange.getColumnIds()),
         "the view does not group by the shard key");
     RollupSplit split =
         execution
@@ -179,7 +180,9 @@ public final class RollupScans {
         edgeRows == null
             ? 0
             : execution
-                .openScan(candidate.rows.node().tableIndex(), planInput(edgeRows.createPlan(candidate.table.getSchema())).request())
+                .openScan(
+                    candidate.rows.node().tableIndex(),
+                    planInput(edgeRows.createPlan(candidate.table.getSchema())).request())
                 .estimateRowCount();
     return candidate.split.groups().estimateRowCount()
         + candidate.split.rows().estimateRowCount()
@@ -191,7 +194,8 @@ public final class RollupScans {
     // The execution lists only the scans of rows, whose filters together cover the groups too.
     int tableIndex = candidate.groups.node().tableIndex();
     ScanOperator groups =
-        new ScanOperator(tableIndex, candidate.groups.request(), candidate.split.groups(), execution);
+        new ScanOperator(
+            tableIndex, candidate.groups.request(), candidate.split.groups(), execution);
     usedRollups.add(
         new UsedRollup(
             tableIndex,
