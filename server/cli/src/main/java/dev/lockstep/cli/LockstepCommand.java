@@ -27,6 +27,7 @@ import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cli.role.CatalogCommand;
 import dev.lockstep.cli.role.NodeCommand;
 import dev.lockstep.cli.role.StoreCommand;
+import dev.lockstep.cli.role.StoreMembersCommand;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.TimeSlices;
 import java.io.IOException;
@@ -82,7 +83,8 @@ public final class LockstepCommand {
           ClusterCommand.class,
           NodeCommand.class,
           CatalogCommand.class,
-          StoreCommand.class);
+          StoreCommand.class,
+          StoreMembersCommand.class);
 
   private LockstepCommand() {}
 

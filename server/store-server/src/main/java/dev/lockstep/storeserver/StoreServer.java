@@ -3,13 +3,11 @@ package dev.lockstep.storeserver;
 import com.google.common.io.Closer;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.common.PemFiles;
 import dev.lockstep.storeserver.disk.Disk;
-import dev.lockstep.storeserver.peer.PeerClient;
+import dev.lockstep.storeserver.membership.Membership;
+import dev.lockstep.storeserver.peer.HttpPeerNetwork;
 import dev.lockstep.storeserver.peer.PeerHandler;
-import dev.lockstep.storeserver.peer.PeerProtocol;
 import dev.lockstep.storeserver.replication.LocalMember;
-import dev.lockstep.storeserver.replication.Topology;
 import dev.lockstep.storeserver.request.SignatureVerifier;
 import dev.lockstep.storeserver.s3.S3Handler;
 import dev.lockstep.storeserver.s3.StoreMatcher;
@@ -52,36 +50,26 @@ public final class StoreServer implements AutoCloseable {
     MonotonicClock clock = MonotonicClock.SYSTEM;
     InstantSource wallClock = InstantSource.system();
     RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
-    SSLContext sslContext = config.tls() == null ? null : PemFiles.createSslContext(config.tls());
-    Topology topology = config.getTopology();
+    SSLContext sslContext = config.createSslContext();
 
-    Disk disk = Disk.open(config.dataDirectory(), topology.describeMember(topology.selfIndex()));
+    Disk disk = Disk.open(config.dataDirectory());
     resources.register(disk::close);
     var _ = disk.getFatalError().thenAccept(termination::completeExceptionally);
-    PeerProtocol peerProtocol =
-        new PeerProtocol(config.accessKeyId(), config.secretAccessKey(), topology);
-    member =
-        new LocalMember(
-            topology,
-            disk,
-            index ->
-                resources.register(
-                    new PeerClient(
-                        index, config.memberUrls().get(index), peerProtocol, sslContext)),
-            clock,
-            wallClock,
-            random);
+    HttpPeerNetwork network = resources.register(config.createPeerNetwork());
+    member = new LocalMember(config.getMemberConfig(), disk, network, clock, wallClock, random);
     resources.register(member::close);
+    Membership membership = new Membership(member, random);
+    resources.register(membership::close);
 
     RequestCounters counters = new RequestCounters();
     TrafficShaper shaper = new TrafficShaper(config.profile().getLimits(), clock, random);
     var verifier = new SignatureVerifier(config.accessKeyId(), config.secretAccessKey(), wallClock);
     Handler handler =
         new Handler.Sequence(
-            new PeerHandler(member, peerProtocol, topology.selfIndex()),
+            new PeerHandler(member, membership, config.createPeerProtocol()),
             new AdminHandler(member, disk, counters, shaper, config.secretAccessKey()),
             new S3Handler(
-                new StoreMatcher(topology.memberCount(), disk, member),
+                new StoreMatcher(disk, member),
                 member.getKeyspace(),
                 disk.getFiles(),
                 verifier,
@@ -94,7 +82,7 @@ public final class StoreServer implements AutoCloseable {
         advertisedUrl.getPort() == 0
             ? URI.create(advertisedUrl.getScheme() + "://" + advertisedUrl.getHost() + ":" + port)
             : advertisedUrl;
-    member.start();
+    membership.start();
   }
 
   /**

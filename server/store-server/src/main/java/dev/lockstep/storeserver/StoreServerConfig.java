@@ -1,13 +1,18 @@
 package dev.lockstep.storeserver;
 
+import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TlsFiles;
-import dev.lockstep.storeserver.replication.Topology;
+import dev.lockstep.common.Zones;
+import dev.lockstep.storeserver.peer.HttpPeerNetwork;
+import dev.lockstep.storeserver.peer.PeerProtocol;
+import dev.lockstep.storeserver.replication.MemberConfig;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertisedUrl how clients and peers reach this process; port 0 means the bound port
  * @param memberUrls all members, this one included, in the same order everywhere; or empty for a
- *     single process. The URLs may change between restarts, but not their number or order.
+ *     single process. Once members have been added or removed, it only names peers to ask.
  * @param secretAccessKey authenticates S3 clients, peers and administrators
  */
 public record StoreServerConfig(
@@ -26,7 +31,8 @@ public record StoreServerConfig(
     StoreProfile profile,
     String accessKeyId,
     String secretAccessKey,
-    @Nullable TlsFiles tls) {
+    @Nullable TlsFiles tls,
+    String zone) {
   public StoreServerConfig {
     memberUrls = memberUrls.isEmpty() ? List.of(advertisedUrl) : List.copyOf(memberUrls);
     if (!memberUrls.contains(advertisedUrl) || Set.copyOf(memberUrls).size() < memberUrls.size()) {
@@ -42,6 +48,7 @@ public record StoreServerConfig(
                 .formatted(url, scheme, tls == null ? "off" : "on"));
       }
     }
+    Zones.checkName(zone);
     if (accessKeyId.isBlank() || secretAccessKey.isBlank()) {
       throw new IllegalArgumentException("accessKeyId and secretAccessKey must not be blank");
     }
@@ -58,11 +65,24 @@ public record StoreServerConfig(
         StoreProfile.NONE,
         accessKeyId,
         secretAccessKey,
-        null);
+        null,
+        Zones.NONE);
   }
 
-  Topology getTopology() {
-    return new Topology(memberUrls.size(), memberUrls.indexOf(advertisedUrl));
+  @Nullable SSLContext createSslContext() {
+    return tls == null ? null : PemFiles.createSslContext(tls);
+  }
+
+  PeerProtocol createPeerProtocol() {
+    return new PeerProtocol(accessKeyId, secretAccessKey);
+  }
+
+  HttpPeerNetwork createPeerNetwork() {
+    return new HttpPeerNetwork(createPeerProtocol(), createSslContext());
+  }
+
+  MemberConfig getMemberConfig() {
+    return new MemberConfig(advertisedUrl, memberUrls, zone);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.s3.S3ObjectStore;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -65,6 +66,30 @@ class AdminEndpointTest {
             """);
     assertThat(sendRequest(1, "GET", "/-/stats", "").body())
         .contains("\"PUT\": 0", "\"GET\": 0", "\"object_count\": 1");
+  }
+
+  @Test
+  void receivesReadsMostlyAtTheMembersThatHaveTheObject(@TempDir Path directory) throws Exception {
+    try (TestCluster large = new TestCluster(directory.resolve("large"), 8);
+        ObjectStore client = large.openStore("s3://bucket");
+        HttpClient http = HttpClient.newHttpClient()) {
+      client.putIfAbsent("key", new byte[5]);
+      for (int index = 0; index < 200; index++) {
+        assertThat(client.getObject("key")).hasSize(5);
+      }
+
+      int forwardedBytes = 0;
+      for (URI url : large.getUrls()) {
+        var request = HttpRequest.newBuilder(url.resolve("/-/stats")).build();
+        String stats = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        if (stats.contains("\"object_count\": 0")) {
+          forwardedBytes +=
+              Integer.parseInt(stats.strip().replaceAll(".*bytes_read\": (\\d+).*", "$1"));
+        }
+      }
+      // Each of the other five gets one, which brings its hint. Without hints they would get 125.
+      assertThat(forwardedBytes / 5).isLessThan(25);
+    }
   }
 
   @Test

@@ -30,7 +30,8 @@ class ColdProfileTest {
             StoreProfile.parse("s3-cold"),
             CREDENTIALS.accessKeyId(),
             CREDENTIALS.secretAccessKey(),
-            null);
+            null,
+            "");
     List<ObjectIdentifier> objects =
         IntStream.range(0, 1_000)
             .mapToObj(index -> ObjectIdentifier.builder().key(index + "/key").build())

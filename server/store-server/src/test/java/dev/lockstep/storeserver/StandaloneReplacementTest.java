@@ -45,6 +45,7 @@ class StandaloneReplacementTest {
             StoreProfile.NONE,
             TestCluster.CREDENTIALS.accessKeyId(),
             TestCluster.CREDENTIALS.secretAccessKey(),
-            null));
+            null,
+            ""));
   }
 }

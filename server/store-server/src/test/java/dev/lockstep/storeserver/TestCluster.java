@@ -9,19 +9,20 @@ import dev.lockstep.storage.s3.S3ObjectStore;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.Register;
-import dev.lockstep.storeserver.replication.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Store servers on loopback ports, in this JVM. */
@@ -31,6 +32,8 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final TlsFiles tls;
+  private final IntFunction<String> zones;
+  private final int foundingCount;
   private final List<URI> urls;
   private final Map<Integer, StoreServer> serversByIndex = new HashMap<>();
 
@@ -39,10 +42,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public TestCluster(Path directory, int memberCount, TlsFiles tls) throws IOException {
+    this(directory, memberCount, tls, _ -> "");
+  }
+
+  public TestCluster(Path directory, int memberCount, TlsFiles tls, IntFunction<String> zones) {
     this.directory = directory;
     this.tls = tls;
-    String origin = (tls == null ? "http" : "https") + "://127.0.0.1:";
-    urls = findFreePorts(memberCount).stream().map(port -> URI.create(origin + port)).toList();
+    this.zones = zones;
+    foundingCount = memberCount;
+    urls = new ArrayList<>(findFreePorts(memberCount).stream().map(this::createUrl).toList());
     for (int index = 0; index < memberCount; index++) {
       startMember(index);
     }
@@ -78,20 +86,38 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public StoreServer startMember(int index, S3Credentials credentials) {
-    URI url = urls.get(index);
-    StoreServer server =
-        StoreServer.start(
-            new StoreServerConfig(
-                new InetSocketAddress(InetAddress.ofLiteral(url.getHost()), url.getPort()),
-                url,
-                urls,
-                getDataDirectory(index),
-                StoreProfile.NONE,
-                credentials.accessKeyId(),
-                credentials.secretAccessKey(),
-                tls));
+    StoreServer server = StoreServer.start(createConfig(index, credentials));
     serversByIndex.put(index, server);
     return server;
+  }
+
+  /** Starts a process that lists all that have started, and returns its index. */
+  public int startCandidate() {
+    urls.add(createUrl(findFreePorts(1).getFirst()));
+    startMember(urls.size() - 1);
+    return urls.size() - 1;
+  }
+
+  public StoreAdmin openAdmin() {
+    return new StoreAdmin(createConfig(urls.size() - 1, CREDENTIALS));
+  }
+
+  private URI createUrl(int port) {
+    return URI.create((tls == null ? "http" : "https") + "://127.0.0.1:" + port);
+  }
+
+  private StoreServerConfig createConfig(int index, S3Credentials credentials) {
+    URI url = urls.get(index);
+    return new StoreServerConfig(
+        new InetSocketAddress(InetAddress.ofLiteral(url.getHost()), url.getPort()),
+        url,
+        index < foundingCount ? urls.subList(0, foundingCount) : urls,
+        getDataDirectory(index),
+        StoreProfile.NONE,
+        credentials.accessKeyId(),
+        credentials.secretAccessKey(),
+        tls,
+        zones.apply(index));
   }
 
   public void stopMember(int index) {
@@ -120,8 +146,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Removes the store id and the block checksums, which earlier releases did not write. */
   public void downgradeDisk(int index) throws IOException {
-    String layout = new Topology(urls.size(), index).describeMember(index);
-    try (Disk disk = Disk.open(getDataDirectory(index), layout)) {
+    try (Disk disk = Disk.open(getDataDirectory(index))) {
       for (int shardIndex = 0; shardIndex < urls.size(); shardIndex++) {
         disk.putStoreId(shardIndex, "");
         for (Entry entry :

@@ -1,6 +1,7 @@
 package dev.lockstep.storage.s3;
 
 import com.google.common.base.Suppliers;
+import dev.lockstep.common.HeldShards;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.S3Config;
@@ -54,6 +55,7 @@ final class DirectPuts implements AutoCloseable {
       IdentityProvider<? extends AwsCredentialsIdentity> credentials,
       AtomicBoolean hasSucceeded) {}
 
+  private final ShardHints hints;
   private final MemberCountInterceptor memberCounts;
   private final WritePositionInterceptor positions;
   private final MonotonicClock clock;
@@ -68,9 +70,11 @@ final class DirectPuts implements AutoCloseable {
 
   DirectPuts(
       S3Config config,
+      ShardHints hints,
       MemberCountInterceptor memberCounts,
       WritePositionInterceptor positions,
       MonotonicClock clock) {
+    this.hints = hints;
     this.memberCounts = memberCounts;
     this.positions = positions;
     this.clock = clock;
@@ -114,7 +118,7 @@ final class DirectPuts implements AutoCloseable {
       return Result.NOT_SENT;
     }
     try {
-      int status = sendPut(route, key, content, timeout);
+      int status = sendPut(client, route, key, content, timeout);
       if (status == HttpStatus.SC_OK || status == HttpStatus.SC_PRECONDITION_FAILED) {
         route.hasSucceeded.set(true);
         return status == HttpStatus.SC_OK ? Result.CREATED : Result.PRECONDITION_FAILED;
@@ -141,7 +145,8 @@ final class DirectPuts implements AutoCloseable {
     routes.remove(client, route);
   }
 
-  private int sendPut(Route route, String key, PutContent content, Duration timeout)
+  private int sendPut(
+      S3Client client, Route route, String key, PutContent content, Duration timeout)
       throws IOException {
     Map<String, String> headers = new HashMap<>();
     List<WritePosition> sentPositions = positions.addObservedPositions(List.of());
@@ -158,6 +163,7 @@ final class DirectPuts implements AutoCloseable {
     findHeader(response, WritePosition.HEADER)
         .ifPresent(value -> positions.recordHeader(value, sentPositions));
     findHeader(response, MemberCountInterceptor.HEADER).ifPresent(memberCounts::recordHeader);
+    findHeader(response, HeldShards.HEADER).ifPresent(value -> hints.recordHeader(client, value));
     return response.getCode();
   }
 

@@ -156,7 +156,7 @@ final class ObjectReader {
   OptionalLong findSize(String key) {
     Address address = location.resolveKey(key);
     return runner.runHedgedRequest(
-        hedger, "HEAD " + key, client -> sendHead(client, address, _ -> {}));
+        hedger, "HEAD " + key, address, client -> sendHead(client, address, _ -> {}));
   }
 
   static OptionalLong sendHead(
@@ -245,8 +245,9 @@ final class ObjectReader {
         };
     RequestRunner chosenRunner = isMiss ? missRunner : runner;
     return isHedged
-        ? chosenRunner.runHedgedRequest(isMiss ? missHedger : hedger, "GET " + key, attempt)
-        : chosenRunner.runRequest("GET " + key, attempt);
+        ? chosenRunner.runHedgedRequest(
+            isMiss ? missHedger : hedger, "GET " + key, address, attempt)
+        : chosenRunner.runRequest("GET " + key, address, attempt);
   }
 
   private static byte[] readBytes(String key, GetObjectResponse response, InputStream body)

@@ -168,7 +168,7 @@ final class ObjectWriter {
   private boolean putSinglePart(String key, Address address, ByteSource content, long size) {
     String checksum = computeMd5(content);
     return runner.runRequest(
-        "PUT " + key, client -> trySendPut(client, address, content, size, checksum));
+        "PUT " + key, address, client -> trySendPut(client, address, content, size, checksum));
   }
 
   private boolean putSmallContent(String key, PutContent content) {
@@ -191,7 +191,8 @@ final class ObjectWriter {
         };
     boolean isDuplicated =
         content.getBytes().length < MAX_DUPLICATED_BYTES && isSentTwice.test(key);
-    return runner.runHedgedRequest(isDuplicated ? eagerHedger : hedger, "PUT " + key, attempt);
+    return runner.runHedgedRequest(
+        isDuplicated ? eagerHedger : hedger, "PUT " + key, address, attempt);
   }
 
   private boolean sendSmallPut(S3Client client, Address address, PutContent content)
@@ -328,6 +329,7 @@ final class ObjectWriter {
   private Completion completeUpload(Address address, String uploadId, List<CompletedPart> parts) {
     return runner.runRequest(
         "CompleteMultipartUpload " + address.key(),
+        address,
         client -> {
           try {
             var response =

@@ -4,6 +4,7 @@ import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.storage.StoreLocation.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -39,25 +41,29 @@ final class RequestRunner {
   private final AtomicBoolean isThrottled;
   private final List<S3Client> clients;
   private final EndpointPool<S3Client> endpoints;
+  private final ShardHints hints;
   private final EndpointVerifier verifier;
   private final Duration retryTimeout;
   private final MonotonicClock clock;
 
   RequestRunner(
       List<S3Client> clients,
+      ShardHints hints,
       EndpointVerifier verifier,
       Duration retryTimeout,
       MonotonicClock clock) {
-    this(clients, verifier, retryTimeout, clock, new AtomicBoolean());
+    this(clients, hints, verifier, retryTimeout, clock, new AtomicBoolean());
   }
 
   private RequestRunner(
       List<S3Client> clients,
+      ShardHints hints,
       EndpointVerifier verifier,
       Duration retryTimeout,
       MonotonicClock clock,
       AtomicBoolean isThrottled) {
     this.clients = clients;
+    this.hints = hints;
     this.isThrottled = isThrottled;
     this.verifier = verifier;
     this.endpoints = new EndpointPool<>(clients, clock);
@@ -69,17 +75,36 @@ final class RequestRunner {
    * Returns a runner whose failures spend none of this one's retries, and mark no endpoint for it.
    */
   RequestRunner createIsolatedRunner() {
-    return new RequestRunner(clients, verifier, retryTimeout, clock, isThrottled);
+    return new RequestRunner(clients, hints, verifier, retryTimeout, clock, isThrottled);
   }
 
   <T> T runRequest(String description, Attempt<T> attempt) {
-    return runWithRetries(description, () -> sendToPool(attempt), retryTimeout, () -> false);
+    return runRequest(description, null, attempt);
+  }
+
+  /** Prefers the endpoints that hold {@code address}. */
+  <T> T runRequest(String description, @Nullable Address address, Attempt<T> attempt) {
+    return runWithRetries(
+        description,
+        () -> sendToPool(address, /* isSampled= */ false, attempt),
+        retryTimeout,
+        () -> false);
   }
 
   <T> T runHedgedRequest(Hedger hedger, String description, Attempt<T> attempt) {
+    return runHedgedRequest(hedger, description, null, attempt);
+  }
+
+  /** A hedged request for one object is small, so its latency tells a slow endpoint. */
+  <T> T runHedgedRequest(
+      Hedger hedger, String description, @Nullable Address address, Attempt<T> attempt) {
     return hedger.runRequest(
         isAbandoned ->
-            runWithRetries(description, () -> sendToPool(attempt), retryTimeout, isAbandoned));
+            runWithRetries(
+                description,
+                () -> sendToPool(address, /* isSampled= */ address != null, attempt),
+                retryTimeout,
+                isAbandoned));
   }
 
   void markThrottled() {
@@ -134,10 +159,16 @@ final class RequestRunner {
     }
   }
 
-  private <T> T sendToPool(Attempt<T> attempt) {
-    var endpoint = endpoints.acquireEndpoint();
+  private <T> T sendToPool(@Nullable Address address, boolean isSampled, Attempt<T> attempt) {
+    var endpoint =
+        endpoints.acquireEndpoint(address == null ? _ -> true : hints.selectHolders(address));
+    long startNanos = clock.getNanos();
     try {
-      return sendAttempt(endpoint.getClient(), attempt);
+      T result = sendAttempt(endpoint.getClient(), attempt);
+      if (isSampled) {
+        endpoint.recordLatency(clock.getElapsedSince(startNanos));
+      }
+      return result;
     } catch (SdkException e) {
       if (S3Errors.isTransient(e)) {
         endpoint.recordFailure();

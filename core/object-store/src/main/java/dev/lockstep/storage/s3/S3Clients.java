@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
@@ -39,6 +40,7 @@ final class S3Clients {
 
   static List<S3Client> createClients(
       S3Config config,
+      ShardHints hints,
       MemberCountInterceptor interceptor,
       WritePositionInterceptor positionInterceptor) {
     if (config.endpoints().isEmpty()) {
@@ -50,11 +52,20 @@ final class S3Clients {
     }
     return config.endpoints().stream()
         .map(
-            url ->
-                createBuilder(config, interceptor, positionInterceptor)
-                    .endpointOverride(url)
-                    .forcePathStyle(true)
-                    .build())
+            url -> {
+              S3ClientBuilder builder = createBuilder(config, interceptor, positionInterceptor);
+              CompletableFuture<S3Client> client = new CompletableFuture<>();
+              client.complete(
+                  builder
+                      .overrideConfiguration(
+                          builder.overrideConfiguration().toBuilder()
+                              .addExecutionInterceptor(hints.createInterceptor(client::join))
+                              .build())
+                      .endpointOverride(url)
+                      .forcePathStyle(true)
+                      .build());
+              return client.join();
+            })
         .toList();
   }
 

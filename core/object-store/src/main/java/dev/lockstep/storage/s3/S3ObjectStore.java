@@ -62,9 +62,10 @@ public final class S3ObjectStore implements ObjectStore {
     location = config.location();
     this.retryTimeout = retryTimeout;
     MemberCountInterceptor memberCounts = new MemberCountInterceptor();
-    clients = S3Clients.createClients(config, memberCounts, positionInterceptor);
-    directPuts = new DirectPuts(config, memberCounts, positionInterceptor, clock);
-    runner = new RequestRunner(clients, endpointVerifier, retryTimeout, clock);
+    ShardHints hints = new ShardHints();
+    clients = S3Clients.createClients(config, hints, memberCounts, positionInterceptor);
+    directPuts = new DirectPuts(config, hints, memberCounts, positionInterceptor, clock);
+    runner = new RequestRunner(clients, hints, endpointVerifier, retryTimeout, clock);
     reader = new ObjectReader(location, runner, clock);
     writer = new ObjectWriter(config, runner, directPuts, reader, clock, isSentTwice);
     deleter = new ObjectDeleter(location, runner);

@@ -25,6 +25,7 @@ class ObjectDeleterTest {
       try (S3Client client =
           S3Clients.createClients(
                   config,
+                  new ShardHints(),
                   new MemberCountInterceptor(),
                   new WritePositionInterceptor(new ObservedWrites()))
               .getFirst()) {
@@ -32,7 +33,12 @@ class ObjectDeleterTest {
         ObjectDeleter deleter =
             new ObjectDeleter(
                 config.location(),
-                new RequestRunner(List.of(client), new EndpointVerifier(), Duration.ZERO, clock));
+                new RequestRunner(
+                    List.of(client),
+                    new ShardHints(),
+                    new EndpointVerifier(),
+                    Duration.ZERO,
+                    clock));
         long startNanos = clock.getNanos();
 
         assertThat(

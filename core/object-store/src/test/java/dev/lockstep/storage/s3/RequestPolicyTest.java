@@ -78,24 +78,24 @@ class RequestPolicyTest {
 
   @Test
   void poolAvoidsAnEndpointWithAnUnansweredRequest() {
-    String frozen = pool.acquireEndpoint().getClient();
+    String frozen = pool.acquireEndpoint(_ -> true).getClient();
 
     assertThat(sendRequests()).doesNotContain(frozen);
   }
 
   @Test
   void poolPrefersABusierEndpointToOneThatStoppedAnswering() {
-    String frozen = pool.acquireEndpoint().getClient();
+    String frozen = pool.acquireEndpoint(_ -> true).getClient();
     nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
 
     for (int index = 0; index < 10; index++) {
-      assertThat(pool.acquireEndpoint().getClient()).isNotEqualTo(frozen);
+      assertThat(pool.acquireEndpoint(_ -> true).getClient()).isNotEqualTo(frozen);
     }
   }
 
   @Test
   void poolReturnsToAFailedEndpointAfterItsPenalty() {
-    var failed = pool.acquireEndpoint();
+    var failed = pool.acquireEndpoint(_ -> true);
     failed.recordFailure();
     failed.release();
     assertThat(sendRequests()).doesNotContain(failed.getClient());
@@ -104,10 +104,31 @@ class RequestPolicyTest {
     assertThat(sendRequests()).contains("a", "b");
   }
 
+  @Test
+  void poolAvoidsASlowEndpointUntilItsLatencyIsOld() {
+    var slow = pool.acquireEndpoint(_ -> true);
+    slow.recordLatency(Duration.ofMillis(300));
+    slow.release();
+    assertThat(sendRequests()).doesNotContain(slow.getClient());
+
+    nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertThat(sendRequests()).contains("a", "b");
+  }
+
+  @Test
+  void poolPrefersTheEndpointWithTheObjectUnlessItHasFailed() {
+    for (int index = 0; index < 4; index++) {
+      assertThat(pool.acquireEndpoint("b"::equals).getClient()).isEqualTo("b");
+    }
+
+    pool.acquireEndpoint("b"::equals).recordFailure();
+    assertThat(pool.acquireEndpoint("b"::equals).getClient()).isEqualTo("a");
+  }
+
   private List<String> sendRequests() {
     List<String> clients = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
-      var endpoint = pool.acquireEndpoint();
+      var endpoint = pool.acquireEndpoint(_ -> true);
       clients.add(endpoint.getClient());
       endpoint.release();
     }

@@ -33,9 +33,7 @@ record ProcessConfigs(
     Map<String, String> config = new HashMap<>();
     config.put("data-directory", process.getDataDirectory().toString());
     config.put("listen-host", process.getHost());
-    if (process.role() != Role.STORE) {
-      settings.options().findZone(process.index()).ifPresent(zone -> config.put("zone", zone));
-    }
+    settings.options().findZone(process.index()).ifPresent(zone -> config.put("zone", zone));
     switch (process.role()) {
       case CATALOG -> {
         config.put("members", joinAddresses(Role.CATALOG, ProcessSpec::getMemberAddress));

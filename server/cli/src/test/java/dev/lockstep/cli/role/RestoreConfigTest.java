@@ -72,7 +72,8 @@ final class RestoreConfigTest {
                 StoreProfile.NONE,
                 config.get("store-access-key-id"),
                 config.get("store-secret-access-key"),
-                null))) {
+                null,
+                ""))) {
       CommandResult result = restoreCatalog(config.get("store-endpoints") + "," + other.getUrl());
 
       assertThat(result.exitCode()).isOne();

@@ -11,12 +11,14 @@ import com.google.protobuf.Parser;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Database.Mutation;
+import dev.lockstep.storeserver.placement.Shard;
 import dev.lockstep.storeserver.proto.DiskUsage;
 import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import dev.lockstep.storeserver.proto.ScrubCursor;
+import dev.lockstep.storeserver.proto.StoredPlacement;
 import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +43,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Index rows: {@code r shard key} holds a register, {@code c versionId} holds inline content or
  * an empty marker for a content file, {@code i shard} holds the store's id, {@code m shard} its
- * watermarks, {@code s} the scrub cursor, and {@code w processId} the number of writes of that
- * process.
+ * watermarks, {@code p} the placement, {@code l} the format, {@code s} the scrub cursor, and {@code
+ * w processId} the number of writes of that process.
  */
 public final class Disk implements AutoCloseable {
   /**
@@ -51,6 +54,8 @@ public final class Disk implements AutoCloseable {
   private static final int MAX_INDEXED_CONTENT_BYTES = 16 << 10;
 
   private static final byte[] LAYOUT_KEY = {'l'};
+  private static final String LAYOUT = "format 2";
+  private static final byte[] PLACEMENT_KEY = {'p'};
   private static final byte[] SCRUB_CURSOR_KEY = {'s'};
   private static final int REGISTER_KEY_HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -62,19 +67,14 @@ public final class Disk implements AutoCloseable {
     this.files = files;
   }
 
-  /**
-   * Opens or creates a data directory.
-   *
-   * @param layout describes which keys belong here; a directory is bound to its first layout
-   */
-  public static Disk open(Path directory, String layout) throws IOException {
+  /** Opens or creates a data directory. */
+  public static Disk open(Path directory) throws IOException {
     Files.createDirectories(directory);
     // The index goes first: its lock keeps a second process from deleting this one's files.
     Database database = new Database(directory.resolve("index"));
     try {
       Disk disk = new Disk(database, new ContentFiles(directory));
       ContentFiles.syncPath(directory);
-      disk.checkLayout(directory, layout);
       disk.files.deleteOrphans(versionId -> database.findValue(getContentKey(versionId)) != null);
       return disk;
     } catch (IOException | RuntimeException e) {
@@ -104,6 +104,34 @@ public final class Disk implements AutoCloseable {
   /** Returns whether the directory has all writes up to {@code position}. */
   public boolean containsWrites(WritePosition position) {
     return database.containsWrites(position);
+  }
+
+  public Optional<StoredPlacement> findPlacement() {
+    return Optional.ofNullable(database.findValue(PLACEMENT_KEY))
+        .map(value -> parseRow(StoredPlacement.parser(), value));
+  }
+
+  /** Returns the member's position as releases before 0.6.0 recorded it, or a later format. */
+  public Optional<String> findLayoutWithoutPlacement() {
+    return Optional.ofNullable(database.findValue(LAYOUT_KEY))
+        .map(value -> new String(value, UTF_8));
+  }
+
+  /** The shards that a split has added get the watermarks of those that had their keys. */
+  public void putPlacement(StoredPlacement placement) {
+    Optional<StoredPlacement> former = findPlacement();
+    if (former.equals(Optional.of(placement))) {
+      return;
+    }
+    List<Mutation> mutations = new ArrayList<>();
+    mutations.add(new Mutation(PLACEMENT_KEY, placement.toByteArray()));
+    mutations.add(new Mutation(LAYOUT_KEY, LAYOUT.getBytes(UTF_8)));
+    int formerCount = former.orElse(placement).getPlacement().getShardsCount();
+    for (int index = formerCount; index < placement.getPlacement().getShardsCount(); index++) {
+      mutations.add(
+          new Mutation(getWatermarksKey(index), getWatermarks(index % formerCount).toByteArray()));
+    }
+    database.commitMutations(mutations, DiskUsage.getDefaultInstance());
   }
 
   /** Returns an empty string if no id was stored. */
@@ -149,20 +177,36 @@ public final class Disk implements AutoCloseable {
   /** Returns up to {@code limit} entries that start with {@code prefix}, from {@code startKey}. */
   public EntryPage scanRegisters(
       int shardIndex, ByteString prefix, ByteString startKey, int limit) {
+    return scanRegisters(shardIndex, _ -> true, prefix, startKey, limit);
+  }
+
+  /** Returns only the keys of {@code shard}, which shares its rows with those split from it. */
+  public EntryPage scanRegisters(Shard shard, ByteString prefix, ByteString startKey, int limit) {
+    return scanRegisters(shard.diskIndex(), shard::containsKey, prefix, startKey, limit);
+  }
+
+  private EntryPage scanRegisters(
+      int shardIndex,
+      Predicate<ByteString> isIncluded,
+      ByteString prefix,
+      ByteString startKey,
+      int limit) {
     EntryPage.Builder page = EntryPage.newBuilder();
     database.scanRange(
         getRegisterKey(shardIndex, Comparators.max(prefix, startKey, Keys.ORDER)),
         getRegisterKey(shardIndex, Keys.getPrefixEnd(prefix)),
         (rowKey, value) -> {
+          int keyLength = rowKey.length - REGISTER_KEY_HEADER_BYTES;
+          ByteString key = ByteString.copyFrom(rowKey, REGISTER_KEY_HEADER_BYTES, keyLength);
+          if (!isIncluded.test(key)) {
+            return true;
+          }
           if (page.getEntriesCount() == limit) {
             page.setTruncated(true);
             return false;
           }
-          int keyLength = rowKey.length - REGISTER_KEY_HEADER_BYTES;
           page.addEntries(
-              Entry.newBuilder()
-                  .setKey(ByteString.copyFrom(rowKey, REGISTER_KEY_HEADER_BYTES, keyLength))
-                  .setRegister(parseRow(Register.parser(), value)));
+              Entry.newBuilder().setKey(key).setRegister(parseRow(Register.parser(), value)));
           return true;
         });
     return page.build();
@@ -287,19 +331,6 @@ public final class Disk implements AutoCloseable {
         yield new Mutation(contentKey, new byte[0]);
       }
     };
-  }
-
-  private void checkLayout(Path directory, String layout) {
-    byte[] stored = database.findValue(LAYOUT_KEY);
-    if (stored == null) {
-      database.commitMutations(
-          List.of(new Mutation(LAYOUT_KEY, layout.getBytes(UTF_8))),
-          DiskUsage.getDefaultInstance());
-    } else if (!new String(stored, UTF_8).equals(layout)) {
-      throw new IllegalArgumentException(
-          "data directory %s belongs to '%s', not '%s'; start with the original member list"
-              .formatted(directory, new String(stored, UTF_8), layout));
-    }
   }
 
   private static <T> T parseRow(Parser<T> parser, byte[] value) {

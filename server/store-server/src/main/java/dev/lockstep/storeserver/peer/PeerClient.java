@@ -2,9 +2,10 @@ package dev.lockstep.storeserver.peer;
 
 import com.google.protobuf.MessageLite;
 import dev.lockstep.storeserver.proto.ContentRequest;
+import dev.lockstep.storeserver.proto.MemberStatus;
+import dev.lockstep.storeserver.proto.Placement;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
-import dev.lockstep.storeserver.replication.Member;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,8 +29,8 @@ import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
-/** Another member, reached over HTTP. */
-public final class PeerClient implements Member, Closeable {
+/** Another process, reached over HTTP. */
+final class PeerClient implements Closeable {
   /** Bounds the memory that requests to a frozen peer can hold. */
   private static final int MAX_CONNECTIONS = 256;
 
@@ -40,15 +41,12 @@ public final class PeerClient implements Member, Closeable {
   /** A peer answers an accept only after it has fetched the content. */
   private static final long MIN_FETCH_BYTES_PER_SECOND = 4 << 20;
 
-  private final int memberIndex;
   private final HttpHost host;
   private final PeerProtocol protocol;
   private final CloseableHttpClient httpClient;
   private final AtomicInteger pendingCount = new AtomicInteger();
 
-  public PeerClient(
-      int memberIndex, URI url, PeerProtocol protocol, @Nullable SSLContext sslContext) {
-    this.memberIndex = memberIndex;
+  PeerClient(URI url, PeerProtocol protocol, @Nullable SSLContext sslContext) {
     this.host = HttpHost.create(url);
     this.protocol = protocol;
     var connections =
@@ -75,18 +73,25 @@ public final class PeerClient implements Member, Closeable {
             .build();
   }
 
-  @Override
-  public ReplicaResponse sendRequest(ReplicaRequest request) throws IOException {
+  MemberStatus sendPlacement(String path, Placement placement, Timeout timeout) throws IOException {
+    try (ClassicHttpResponse response =
+        sendPost(PeerProtocol.ANY_RECEIVER, path, placement, timeout)) {
+      return MemberStatus.parseFrom(openBody(response).readAllBytes());
+    }
+  }
+
+  ReplicaResponse sendRequest(String receiver, ReplicaRequest request) throws IOException {
     long fetchSeconds = request.getAccept().getVersion().getSize() / MIN_FETCH_BYTES_PER_SECOND;
     Timeout timeout = Timeout.ofSeconds(RESPONSE_TIMEOUT.toSeconds() + fetchSeconds);
-    try (ClassicHttpResponse response = sendPost(PeerProtocol.REPLICA_PATH, request, timeout)) {
+    try (ClassicHttpResponse response =
+        sendPost(receiver, PeerProtocol.REPLICA_PATH, request, timeout)) {
       return ReplicaResponse.parseFrom(openBody(response).readAllBytes());
     }
   }
 
-  @Override
-  public Optional<InputStream> openContent(ContentRequest request) throws IOException {
-    ClassicHttpResponse response = sendPost(PeerProtocol.CONTENT_PATH, request, RESPONSE_TIMEOUT);
+  Optional<InputStream> openContent(String receiver, ContentRequest request) throws IOException {
+    ClassicHttpResponse response =
+        sendPost(receiver, PeerProtocol.CONTENT_PATH, request, RESPONSE_TIMEOUT);
     if (response.getCode() == HttpStatus.SC_NOT_FOUND) {
       response.close();
       return Optional.empty();
@@ -94,8 +99,7 @@ public final class PeerClient implements Member, Closeable {
     return Optional.of(openBody(response));
   }
 
-  @Override
-  public int estimateCost() {
+  int getPendingCount() {
     return pendingCount.get();
   }
 
@@ -109,12 +113,11 @@ public final class PeerClient implements Member, Closeable {
     return host.toURI();
   }
 
-  private ClassicHttpResponse sendPost(String path, MessageLite message, Timeout timeout)
-      throws IOException {
+  private ClassicHttpResponse sendPost(
+      String receiver, String path, MessageLite message, Timeout timeout) throws IOException {
     byte[] body = message.toByteArray();
     HttpPost post = new HttpPost(path);
-    post.setHeader(PeerProtocol.SIGNATURE_HEADER, protocol.signRequest(memberIndex, path, body));
-    post.setHeader(PeerProtocol.KEY_ID_HEADER, protocol.getKeyIdHash());
+    post.setHeader(PeerProtocol.SIGNATURE_HEADER, protocol.signRequest(receiver, path, body));
     post.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_OCTET_STREAM));
     post.setConfig(
         RequestConfig.custom()

@@ -4,38 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import dev.lockstep.storeserver.replication.Topology;
 
 /**
- * Paths and authentication of peer requests. The signature covers the receiver's position in the
- * member list, so members with different lists refuse each other. Replaying a request is harmless:
- * the protocol already tolerates duplicates.
+ * Paths and authentication of peer requests. The signature covers the receiver's member id, so a
+ * wrong member list cannot give one process two votes. Replaying a request is harmless: the
+ * protocol already tolerates duplicates.
  */
 public final class PeerProtocol {
   static final String REPLICA_PATH = "/-/peer/replica";
   static final String CONTENT_PATH = "/-/peer/content";
+  static final String STATUS_PATH = "/-/peer/status";
+  static final String PROPOSAL_PATH = "/-/peer/proposal";
   static final String SIGNATURE_HEADER = "X-Lockstep-Signature";
 
-  /** Separate from the signature, so that members of releases without it can still be upgraded. */
-  static final String KEY_ID_HEADER = "X-Lockstep-Key-Id-Hash";
+  /** The receiver of a placement, which may have no member id yet. */
+  static final String ANY_RECEIVER = "any process";
 
   private final HashFunction hmac;
-  private final String keyIdHash;
-  private final Topology topology;
 
-  public PeerProtocol(String accessKeyId, String secret, Topology topology) {
-    this.hmac = Hashing.hmacSha256(("peer " + secret).getBytes(UTF_8));
-    this.keyIdHash = Hashing.sha256().hashString(accessKeyId, UTF_8).toString();
-    this.topology = topology;
+  public PeerProtocol(String accessKeyId, String secret) {
+    this.hmac = Hashing.hmacSha256(("peer " + accessKeyId + "\n" + secret).getBytes(UTF_8));
   }
 
-  String getKeyIdHash() {
-    return keyIdHash;
-  }
-
-  String signRequest(int receiverIndex, String path, byte[] body) {
+  String signRequest(String receiver, String path, byte[] body) {
     return hmac.newHasher()
-        .putString(topology.describeMember(receiverIndex) + "\n" + path + "\n", UTF_8)
+        .putString(receiver + "\n" + path + "\n", UTF_8)
         .putBytes(body)
         .hash()
         .toString();

@@ -1,5 +1,6 @@
 package dev.lockstep.storeserver.replication;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -7,15 +8,17 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.disk.StagedContent;
+import dev.lockstep.storeserver.placement.Shard;
 import dev.lockstep.storeserver.proto.ContentRequest;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +27,34 @@ final class ContentSources {
   private static final Logger LOG = LoggerFactory.getLogger(ContentSources.class);
 
   private final List<Member> members;
-  private final int shardIndex;
+  private final Shard shard;
   private final ByteString key;
   private final ObjectVersion version;
 
-  ContentSources(List<Member> members, int shardIndex, ByteString key, ObjectVersion version) {
+  ContentSources(List<Member> members, Shard shard, ByteString key, ObjectVersion version) {
+    this(Optional.empty(), members, shard, key, version);
+  }
+
+  /**
+   * Asks {@code holder} first, which is known to have the content, and the others by their cost.
+   */
+  ContentSources(
+      Optional<Member> holder,
+      List<Member> members,
+      Shard shard,
+      ByteString key,
+      ObjectVersion version) {
+    // The costs change during a sort.
+    Map<Member, Integer> costs = Maps.toMap(members, Member::estimateCost);
     this.members =
-        members.stream().distinct().sorted(Comparator.comparingInt(Member::estimateCost)).toList();
-    this.shardIndex = shardIndex;
+        Stream.concat(
+                holder.stream(),
+                costs.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue())
+                    .map(Map.Entry::getKey))
+            .distinct()
+            .toList();
+    this.shard = shard;
     this.key = key;
     this.version = version;
   }
@@ -163,8 +186,7 @@ final class ContentSources {
   /** The member checks its copy itself, so a false report costs only a read. */
   void reportBadCopy(Member member) {
     var check = ReplicaRequest.CheckContent.newBuilder().setKey(key).setVersionId(version.getId());
-    var request =
-        ReplicaRequest.newBuilder().setShardIndex(shardIndex).setCheckContent(check).build();
+    var request = shard.addressRequest(ReplicaRequest.newBuilder().setCheckContent(check));
     Thread.startVirtualThread(
         () -> {
           try {

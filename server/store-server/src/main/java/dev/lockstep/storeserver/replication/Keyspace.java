@@ -10,7 +10,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.ByteString;
-import dev.lockstep.common.Futures;
 import dev.lockstep.storeserver.disk.ContentChecksums;
 import dev.lockstep.storeserver.disk.Keys;
 import dev.lockstep.storeserver.proto.ObjectVersion;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The whole store as one ordered map with linearizable keys. Any member serves any key. */
@@ -40,8 +40,8 @@ public final class Keyspace {
   /** An existing key and its current version. */
   public record ListedObject(ByteString key, ObjectVersion version) {}
 
-  private final Topology topology;
-  private final List<Shard> shards;
+  private final Supplier<ShardTable> tables;
+  private final Registers registers;
   private final Striped<Lock> writeLocks = Striped.lazyWeakLock(WRITE_LOCK_COUNT);
 
   /** By version id. */
@@ -53,13 +53,13 @@ public final class Keyspace {
                   BYTES_PER_CACHE_ENTRY + Integer.BYTES * checksums.size())
           .build();
 
-  Keyspace(Topology topology, List<Shard> shards) {
-    this.topology = topology;
-    this.shards = shards;
+  Keyspace(Supplier<ShardTable> tables, Registers registers) {
+    this.tables = tables;
+    this.registers = registers;
   }
 
   public ObjectVersion readVersion(ByteString key) {
-    return getShard(key).readVersion(key);
+    return registers.readVersion(key);
   }
 
   /** Returns whether the precondition held. After an exception the write may still take effect. */
@@ -67,7 +67,7 @@ public final class Keyspace {
     Lock lock = writeLocks.get(write.key());
     lock.lock();
     try {
-      return getShard(write.key()).applyWrite(write);
+      return registers.applyWrite(write);
     } finally {
       lock.unlock();
     }
@@ -104,8 +104,8 @@ public final class Keyspace {
   }
 
   private ContentSources createSources(ByteString key, ObjectVersion version) {
-    return new ContentSources(
-        getShard(key).getMembers(), topology.getShardIndex(key), key, version);
+    Quorum quorum = tables.get().getQuorum(key);
+    return new ContentSources(quorum.getMembers(), quorum.getShard(), key, version);
   }
 
   /** Lazily lists the objects that start with {@code prefix}, from {@code startKey} inclusive. */
@@ -128,7 +128,7 @@ public final class Keyspace {
           if (nextStartKey == null) {
             return endOfData();
           }
-          MergedPages merged = scanShards(prefix, nextStartKey, pageSize);
+          MergedPages merged = registers.scanEntries(prefix, nextStartKey, pageSize);
           page = merged.registersByKey().entrySet().iterator();
           nextStartKey =
               merged.truncated() ? Keys.getSuccessor(merged.registersByKey().lastKey()) : null;
@@ -136,19 +136,5 @@ public final class Keyspace {
         }
       }
     };
-  }
-
-  Shard getFirstShard() {
-    return shards.getFirst();
-  }
-
-  private MergedPages scanShards(ByteString prefix, ByteString startKey, int limit) {
-    return MergedPages.merge(
-        Futures.mapConcurrently(
-            shards, shard -> shard.scanEntries(prefix, startKey, limit), Futures.VIRTUAL_THREADS));
-  }
-
-  private Shard getShard(ByteString key) {
-    return shards.get(topology.getShardIndex(key));
   }
 }

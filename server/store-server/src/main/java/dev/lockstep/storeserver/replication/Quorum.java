@@ -3,6 +3,7 @@ package dev.lockstep.storeserver.replication;
 import com.google.common.collect.Queues;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.storeserver.placement.Shard;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import dev.lockstep.storeserver.proto.ReplicaResponse.Status;
@@ -11,14 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,16 +40,19 @@ final class Quorum {
   /** No majority agreed. A retry needs a round above {@code promisedRound}. */
   record NoMajority(long promisedRound) implements Result {}
 
-  private final int shardIndex;
+  private final Shard shard;
   private final List<Member> members;
   private final Map<Member, Long> sessionIds = new ConcurrentHashMap<>();
   private final Set<Member> laggingMembers = Sets.newConcurrentHashSet();
   private final AtomicLong minRound = new AtomicLong();
-  private volatile @Nullable String storeId;
 
-  Quorum(int shardIndex, List<Member> members) {
-    this.shardIndex = shardIndex;
+  Quorum(Shard shard, List<Member> members) {
+    this.shard = shard;
     this.members = members;
+  }
+
+  Shard getShard() {
+    return shard;
   }
 
   List<Member> getMembers() {
@@ -60,11 +62,6 @@ final class Quorum {
   /** Returns the sessions seen so far. Both phases of a proposal must use one snapshot. */
   Map<Member, Long> snapshotSessions() {
     return Map.copyOf(sessionIds);
-  }
-
-  /** Returns the {@link StoreIdentity} of the shard, once a caught-up replica has reported it. */
-  Optional<String> findStoreId() {
-    return Optional.ofNullable(storeId);
   }
 
   /** Returns the lowest round that no replica is known to refuse for every key. */
@@ -80,7 +77,7 @@ final class Quorum {
     BlockingQueue<ReplicaResponse> responses = new LinkedBlockingQueue<>();
     for (Member member : members) {
       ReplicaRequest memberRequest =
-          request.setShardIndex(shardIndex).setSessionId(sessions.getOrDefault(member, 0L)).build();
+          shard.addressRequest(request.setSessionId(sessions.getOrDefault(member, 0L)));
       Thread.startVirtualThread(() -> responses.add(sendRequest(member, memberRequest)));
     }
     int majoritySize = getMajoritySize();
@@ -90,7 +87,8 @@ final class Quorum {
       ReplicaResponse response = Uninterruptibles.takeUninterruptibly(responses);
       if (response.getStatus() == Status.OK) {
         successes.add(response);
-      } else if (response.getStatus() != Status.UNAVAILABLE
+      } else if (response.getStatus() == Status.PREEMPTED
+          || response.getStatus() == Status.STALE_SESSION
           || ++failureCount > members.size() - majoritySize) {
         // A refusal ends the wait: the remaining replica may be frozen, and a retry is cheap.
         return new NoMajority(response.getRegister().getPromised().getRound());
@@ -113,7 +111,7 @@ final class Quorum {
   void notifyLaggingMembers() {
     for (Member member : members) {
       if (laggingMembers.remove(member)) {
-        var request = ReplicaRequest.newBuilder().setShardIndex(shardIndex).setRepair(true).build();
+        var request = shard.addressRequest(ReplicaRequest.newBuilder().setRepair(true));
         Thread.startVirtualThread(() -> sendRequest(member, request));
       }
     }
@@ -125,9 +123,6 @@ final class Quorum {
       response = member.sendRequest(request);
       sessionIds.put(member, response.getSessionId());
       minRound.accumulateAndGet(response.getWatermarks().getMinRound(), Math::max);
-      if (response.getStatus() == Status.OK && !response.getStoreId().isEmpty()) {
-        storeId = response.getStoreId();
-      }
     } catch (IOException | RuntimeException e) {
       LOG.debug("{} to {} failed", request.getOperationCase(), member, e);
       response = ReplicaResponse.newBuilder().setStatus(Status.UNAVAILABLE).build();

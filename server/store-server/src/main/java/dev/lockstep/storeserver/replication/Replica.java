@@ -6,9 +6,13 @@ import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.disk.StagedContent;
+import dev.lockstep.storeserver.placement.ReplicaRole;
+import dev.lockstep.storeserver.placement.Shard;
 import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
@@ -21,7 +25,6 @@ import dev.lockstep.storeserver.proto.Watermarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -54,11 +57,12 @@ final class Replica {
   private static final int MAX_CONCURRENT_REMOVALS = 64;
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMinutes(1);
 
-  private final int shardIndex;
+  private final Shard shard;
+  private final ReplicaRole role;
   private final Disk disk;
   private final StoreIdentity identity;
   private final List<Member> peers;
-  private final IntFunction<Member> memberLookup;
+  private final IntFunction<Optional<Member>> memberLookup;
   private final RandomGenerator random;
   private final Striped<Lock> keyLocks = Striped.lazyWeakLock(KEY_LOCK_COUNT);
   private final Semaphore repairRequests = new Semaphore(0);
@@ -72,29 +76,38 @@ final class Replica {
 
   private volatile long sessionId;
   private volatile boolean isCaughtUp;
+  private volatile boolean isCopied;
 
-  /** Changes only under the write lock of {@link #sessionLock}. */
+  /** Changes only under the write lock of {@link #sessionLock}, like {@link #watermarks}. */
+  private volatile boolean isRetired;
+
   private volatile Watermarks watermarks;
 
   Replica(
-      int shardIndex,
+      Shard shard,
+      ReplicaRole role,
       Disk disk,
       StoreIdentity identity,
       List<Member> peers,
-      IntFunction<Member> memberLookup,
+      IntFunction<Optional<Member>> memberLookup,
       RandomGenerator random) {
-    this.shardIndex = shardIndex;
+    this.shard = shard;
+    this.role = role;
     this.disk = disk;
     this.identity = identity;
     this.peers = peers;
     this.memberLookup = memberLookup;
     this.random = random;
     this.sessionId = random.nextLong();
-    this.watermarks = disk.getWatermarks(shardIndex);
+    this.watermarks = disk.getWatermarks(shard.index());
   }
 
-  int getShardIndex() {
-    return shardIndex;
+  Shard getShard() {
+    return shard;
+  }
+
+  ReplicaRole getRole() {
+    return role;
   }
 
   StoreIdentity getIdentity() {
@@ -113,6 +126,33 @@ final class Replica {
     isCaughtUp = true;
   }
 
+  /** Returns whether this learner has copied its peers once. */
+  boolean isCopied() {
+    return isCopied;
+  }
+
+  void markCopied() {
+    isCopied = true;
+  }
+
+  boolean isRetired() {
+    return isRetired;
+  }
+
+  /** Waits for the changes in progress, and refuses all later ones. */
+  void retire() {
+    sessionLock.writeLock().lock();
+    try {
+      isRetired = true;
+    } finally {
+      sessionLock.writeLock().unlock();
+    }
+  }
+
+  void requestRepair() {
+    repairRequests.release();
+  }
+
   Watermarks getWatermarks() {
     return watermarks;
   }
@@ -120,13 +160,14 @@ final class Replica {
   void raiseWatermarks(long minRound, long purgedRound) {
     sessionLock.writeLock().lock();
     try {
+      checkNotRetired();
       Watermarks raised =
           Watermarks.newBuilder()
               .setMinRound(Longs.max(watermarks.getMinRound(), minRound, purgedRound))
               .setPurgedRound(Math.max(watermarks.getPurgedRound(), purgedRound))
               .build();
       if (!raised.equals(watermarks)) {
-        disk.putWatermarks(shardIndex, raised);
+        disk.putWatermarks(shard.index(), raised);
         watermarks = raised;
       }
     } finally {
@@ -170,7 +211,7 @@ final class Replica {
 
   /** Sends a request about this shard, and throws unless it succeeds. */
   ReplicaResponse sendRequest(Member member, ReplicaRequest.Builder request) throws IOException {
-    ReplicaResponse response = member.sendRequest(request.setShardIndex(shardIndex).build());
+    ReplicaResponse response = member.sendRequest(shard.addressRequest(request));
     if (response.getStatus() != Status.OK) {
       throw new IOException("status=" + response.getStatus());
     }
@@ -187,18 +228,25 @@ final class Replica {
   ReplicaResponse handleRequest(ReplicaRequest request) throws IOException {
     boolean isAllowedBeforeCatchUp =
         request.hasFence() || request.hasRepair() || request.getScan().getForCatchUp();
-    if (!isCaughtUp && !isAllowedBeforeCatchUp) {
+    if (!isCaughtUp && (!isAllowedBeforeCatchUp || role == ReplicaRole.SUCCESSOR)) {
       return createResponse(Status.UNAVAILABLE).build();
     }
+    ReplicaResponse response = runOperation(request);
+    // A read takes no lock, and the shard's rows are deleted once this member has left it.
+    checkNotRetired();
+    return response;
+  }
+
+  private ReplicaResponse runOperation(ReplicaRequest request) throws IOException {
     return switch (request.getOperationCase()) {
       case READ ->
           createResponse(Status.OK)
-              .setRegister(disk.getRegister(shardIndex, request.getRead().getKey()))
+              .setRegister(disk.getRegister(shard.diskIndex(), request.getRead().getKey()))
               .build();
       case SCAN -> handleScan(request.getScan());
       case PREPARE -> handlePrepare(request.getSessionId(), request.getPrepare());
       case ACCEPT -> handleAccept(request.getSessionId(), request.getAccept());
-      case FENCE -> startSession(request.getSupportsWatermarks());
+      case FENCE -> startSession();
       case RAISE_MIN_ROUND -> {
         raiseWatermarks(request.getRaiseMinRound(), 0);
         yield createResponse(Status.OK).build();
@@ -206,7 +254,7 @@ final class Replica {
       case RAISE_PURGED_ROUND ->
           raisePurgedRound(request.getSessionId(), request.getRaisePurgedRound());
       case REPAIR -> {
-        repairRequests.release();
+        requestRepair();
         yield createResponse(Status.OK).build();
       }
       case CHECK_CONTENT -> {
@@ -219,30 +267,25 @@ final class Replica {
 
   /** Returns whether {@link #mergeEntry} would change this replica. */
   boolean isBehind(Entry entry) {
-    Register local = disk.getRegister(shardIndex, entry.getKey());
+    Register local = disk.getRegister(shard.diskIndex(), entry.getKey());
     return !mergeRegisters(local, entry.getRegister()).equals(local);
   }
 
   /** Adopts whatever is newer in a peer's entry, fetching the content if needed. */
   void mergeEntry(Entry entry) throws IOException {
-    Register local = disk.getRegister(shardIndex, entry.getKey());
+    Register local = disk.getRegister(shard.diskIndex(), entry.getKey());
     ObjectVersion version = mergeRegisters(local, entry.getRegister()).getVersion();
     try (StagedContent content =
         Disk.needsContent(local.getVersion(), version)
             ? copyContent(entry.getKey(), version)
             : null) {
-      sessionLock.readLock().lock();
-      try {
-        updateRegister(
-            entry.getKey(), current -> mergeRegisters(current, entry.getRegister()), content);
-      } finally {
-        sessionLock.readLock().unlock();
-      }
+      updateRegister(
+          entry.getKey(), current -> mergeRegisters(current, entry.getRegister()), content);
     }
   }
 
   private StagedContent copyContent(ByteString key, ObjectVersion version) throws IOException {
-    ContentSources sources = new ContentSources(peers, shardIndex, key, version);
+    ContentSources sources = new ContentSources(peers, shard, key, version);
     try {
       return sources.fetchContent(disk.getFiles());
     } catch (DamagedContentException e) {
@@ -255,7 +298,7 @@ final class Replica {
   /** Repairs this replica's copy if it is missing or damaged. */
   private void checkContent(ReplicaRequest.CheckContent request) throws IOException {
     ByteString key = request.getKey();
-    ObjectVersion version = disk.getRegister(shardIndex, key).getVersion();
+    ObjectVersion version = disk.getRegister(shard.diskIndex(), key).getVersion();
     if (!version.getId().equals(request.getVersionId())
         || recentlyCheckedVersions.asMap().putIfAbsent(version.getId(), true) != null
         || disk.hasIntactContent(version)) {
@@ -266,7 +309,7 @@ final class Replica {
 
   /** Replaces this replica's copy of {@code version} with an intact one of a peer. */
   void repairContent(ByteString key, ObjectVersion version) throws IOException {
-    ContentSources sources = new ContentSources(peers, shardIndex, key, version);
+    ContentSources sources = new ContentSources(peers, shard, key, version);
     Optional<StagedContent> fetched = sources.fetchIntactContent(disk.getFiles());
     if (fetched.isEmpty()) {
       // A peer that reports the damage during its catch-up has its own copy only later.
@@ -274,14 +317,18 @@ final class Replica {
     }
     try (StagedContent content = fetched.orElse(null)) {
       Lock lock = keyLocks.get(key);
+      sessionLock.readLock().lock();
       lock.lock();
       try {
-        if (content != null && disk.getRegister(shardIndex, key).getVersion().equals(version)) {
+        checkNotRetired();
+        if (content != null
+            && disk.getRegister(shard.diskIndex(), key).getVersion().equals(version)) {
           disk.replaceContent(version, content);
           LOG.warn("Replaced the damaged copy of {}; check the disk", key.toStringUtf8());
         }
       } finally {
         lock.unlock();
+        sessionLock.readLock().unlock();
       }
     }
   }
@@ -313,7 +360,7 @@ final class Replica {
     // The watermarks must not be newer than the page.
     ReplicaResponse.Builder response = createResponse(Status.OK);
     EntryPage page =
-        disk.scanRegisters(shardIndex, scan.getPrefix(), scan.getStartKey(), scan.getLimit());
+        disk.scanRegisters(shard, scan.getPrefix(), scan.getStartKey(), scan.getLimit());
     // A listing would otherwise write back each tombstone that another replica has removed.
     return response.setPage(EntryPages.hideVersions(page, this::isPurged)).build();
   }
@@ -347,14 +394,14 @@ final class Replica {
     if (accept.hasInlineContent()) {
       return new StagedContent.Inline(accept.getInlineContent());
     }
-    Register current = disk.getRegister(shardIndex, accept.getKey());
+    Register current = disk.getRegister(shard.diskIndex(), accept.getKey());
     if (Ballots.isBelow(accept.getBallot(), getPromise(current))) {
       return null;
     }
-    List<Member> sources = new ArrayList<>(peers);
-    sources.addFirst(memberLookup.apply(accept.getCoordinatorIndex()));
+    // The other replica probably lacks the content too, and must not delay this one if it is slow.
+    Optional<Member> coordinator = memberLookup.apply(accept.getCoordinatorId());
     return Disk.needsContent(current.getVersion(), accept.getVersion())
-        ? new ContentSources(sources, shardIndex, accept.getKey(), accept.getVersion())
+        ? new ContentSources(coordinator, peers, shard, accept.getKey(), accept.getVersion())
             .fetchContent(disk.getFiles())
         : null;
   }
@@ -390,16 +437,25 @@ final class Replica {
       ByteString key, UnaryOperator<Register> update, @Nullable StagedContent content)
       throws IOException {
     Lock lock = keyLocks.get(key);
+    sessionLock.readLock().lock();
     lock.lock();
     try {
-      Register current = disk.getRegister(shardIndex, key);
+      checkNotRetired();
+      Register current = disk.getRegister(shard.diskIndex(), key);
       Register next = update.apply(current);
       if (!next.equals(current)) {
-        disk.replaceRegister(shardIndex, key, current, next, content);
+        disk.replaceRegister(shard.diskIndex(), key, current, next, content);
       }
       return next;
     } finally {
       lock.unlock();
+      sessionLock.readLock().unlock();
+    }
+  }
+
+  private void checkNotRetired() {
+    if (isRetired) {
+      throw new LockstepException(ErrorCode.UNAVAILABLE, shard + " has a new placement");
     }
   }
 
@@ -417,12 +473,9 @@ final class Replica {
     }
   }
 
-  private ReplicaResponse startSession(boolean supportsWatermarks) throws IOException {
+  private ReplicaResponse startSession() {
     sessionLock.writeLock().lock();
     try {
-      if (!supportsWatermarks && watermarks.getPurgedRound() > 0) {
-        throw new IOException("the store has purged tombstones; upgrade the restarted member");
-      }
       sessionId = random.nextLong();
       return createResponse(Status.OK).build();
     } finally {

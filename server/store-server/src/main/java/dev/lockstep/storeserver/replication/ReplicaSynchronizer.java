@@ -7,6 +7,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.Keys;
+import dev.lockstep.storeserver.placement.ReplicaRole;
 import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
@@ -67,13 +68,20 @@ final class ReplicaSynchronizer implements Runnable {
     this.clock = clock;
   }
 
-  /** Runs until interrupted. */
+  /** Runs until interrupted, or until the replica retires. */
   @Override
   public void run() {
     try (ExecutorService copiers =
         Executors.newFixedThreadPool(MAX_CONCURRENT_COPIES, Thread.ofVirtual().factory())) {
-      catchUp(copiers);
-      while (true) {
+      if (replica.getRole() == ReplicaRole.LEARNER) {
+        copyPages(copiers);
+        replica.markCopied();
+        return;
+      }
+      if (!replica.isCaughtUp()) {
+        catchUp(copiers);
+      }
+      while (!replica.isRetired()) {
         replica.awaitRepairRequest(MAX_REPAIR_INTERVAL);
         long startNanos = clock.getNanos();
         repairFromPeers(copiers);
@@ -94,12 +102,12 @@ final class ReplicaSynchronizer implements Runnable {
     retryStep(replica.getPeers(), this::adoptStoreId);
     retryStep(replica.getPeers(), this::adoptWatermarks);
     replica.markCaughtUp();
-    LOG.info("Shard {} has caught up", replica.getShardIndex());
+    LOG.info("Shard {} has caught up", replica.getShard().index());
   }
 
   private void copyPeers(ExecutorService copiers) throws InterruptedException {
     for (Member peer : replica.getPeers()) {
-      var fence = ReplicaRequest.newBuilder().setFence(true).setSupportsWatermarks(true);
+      var fence = ReplicaRequest.newBuilder().setFence(true);
       fencedWatermarks.put(
           peer, retryStep(List.of(peer), () -> replica.sendRequest(peer, fence)).getWatermarks());
     }
@@ -108,6 +116,10 @@ final class ReplicaSynchronizer implements Runnable {
     if (getPurgedRound(newestPeer) > replica.getWatermarks().getPurgedRound()) {
       retryStep(List.of(newestPeer), () -> removePurgedVersions(newestPeer));
     }
+    copyPages(copiers);
+  }
+
+  private void copyPages(ExecutorService copiers) throws InterruptedException {
     for (Member peer : replica.getPeers()) {
       EntryPage page = null;
       do {
@@ -191,7 +203,10 @@ final class ReplicaSynchronizer implements Runnable {
         adoptStoreId();
       } catch (IOException | RuntimeException e) {
         LOG.info(
-            "Shard {} was not repaired from {}: {}", replica.getShardIndex(), peer, e.getMessage());
+            "Shard {} was not repaired from {}: {}",
+            replica.getShard().index(),
+            peer,
+            e.getMessage());
       }
     }
   }
@@ -275,8 +290,11 @@ final class ReplicaSynchronizer implements Runnable {
       try {
         return step.run();
       } catch (IOException | RuntimeException e) {
+        if (replica.isRetired()) {
+          throw new InterruptedException("the shard has a new placement");
+        }
         if (attemptCount % RETRIES_PER_LOG_MESSAGE == 0) {
-          LOG.warn("Shard {} cannot catch up without {}", replica.getShardIndex(), peers, e);
+          LOG.warn("Shard {} cannot catch up without {}", replica.getShard().index(), peers, e);
         }
         Thread.sleep(RETRY_DELAY);
       }

@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +45,11 @@ final class Scrubber implements Runnable {
   @FunctionalInterface
   interface Repairer {
     /** Replaces the local copy of {@code entry} with an intact one, if there is any. */
-    void repairContent(int shardIndex, Entry entry) throws IOException;
+    void repairContent(Entry entry) throws IOException;
   }
 
   private final Disk disk;
-  private final int shardCount;
+  private final IntSupplier shardCount;
   private final Repairer repairer;
   private final IntConsumer rateLimiter;
   private final InstantSource wallClock;
@@ -60,7 +61,7 @@ final class Scrubber implements Runnable {
   /** {@code rateLimiter} blocks until the given number of bytes may be transferred. */
   Scrubber(
       Disk disk,
-      int shardCount,
+      IntSupplier shardCount,
       Repairer repairer,
       IntConsumer rateLimiter,
       InstantSource wallClock) {
@@ -105,7 +106,9 @@ final class Scrubber implements Runnable {
     if (Duration.between(lastPassEnd, wallClock.instant()).abs().compareTo(PASS_INTERVAL) < 0) {
       return;
     }
-    for (int shardIndex = cursor.getShardIndex(); shardIndex < shardCount; shardIndex++) {
+    for (int shardIndex = cursor.getShardIndex();
+        shardIndex < shardCount.getAsInt();
+        shardIndex++) {
       scrubShard(
           shardIndex,
           shardIndex == cursor.getShardIndex() ? cursor.getStartKey() : ByteString.EMPTY);
@@ -142,7 +145,7 @@ final class Scrubber implements Runnable {
     String key = entry.getKey().toStringUtf8();
     acquireBytes(version.getSize());
     try {
-      repairer.repairContent(shardIndex, entry);
+      repairer.repairContent(entry);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot fetch an intact copy of {}: {}", key, e.getMessage());
     }

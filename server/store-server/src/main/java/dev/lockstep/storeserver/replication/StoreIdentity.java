@@ -3,6 +3,7 @@ package dev.lockstep.storeserver.replication;
 import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.disk.Keys;
+import dev.lockstep.storeserver.placement.Shard;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
@@ -24,15 +25,15 @@ final class StoreIdentity {
   }
 
   private final Disk disk;
-  private final int shardIndex;
+  private final Shard shard;
   private final boolean isFirstReplica;
   private volatile String storeId;
 
-  StoreIdentity(Disk disk, int shardIndex, boolean isFirstReplica) {
+  StoreIdentity(Disk disk, Shard shard, boolean isFirstReplica) {
     this.disk = disk;
-    this.shardIndex = shardIndex;
+    this.shard = shard;
     this.isFirstReplica = isFirstReplica;
-    this.storeId = disk.getStoreId(shardIndex);
+    this.storeId = disk.getStoreId(shard.diskIndex());
   }
 
   /** Returns an empty string until the id is known. */
@@ -62,7 +63,7 @@ final class StoreIdentity {
       commonId = UUID.randomUUID().toString();
     }
     if (!commonId.isEmpty()) {
-      disk.putStoreId(shardIndex, commonId);
+      disk.putStoreId(shard.diskIndex(), commonId);
       storeId = commonId;
     } else {
       throw new IOException("the first replica has not generated the store id yet");
@@ -70,7 +71,7 @@ final class StoreIdentity {
   }
 
   EntryPage scanOwnDisk(ByteString startKey, int limit) {
-    return disk.scanRegisters(shardIndex, ByteString.EMPTY, startKey, limit);
+    return disk.scanRegisters(shard, ByteString.EMPTY, startKey, limit);
   }
 
   /**

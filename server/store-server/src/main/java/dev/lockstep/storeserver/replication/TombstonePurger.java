@@ -35,7 +35,8 @@ final class TombstonePurger implements Runnable {
   private static final int IDLE_TO_PASS_RATIO = 20;
 
   private final Replica replica;
-  private final ReplicatedShard shard;
+  private final List<Member> members;
+  private final ReplicatedRegisters registers;
   private final boolean isFirstReplica;
   private final MonotonicClock clock;
 
@@ -43,9 +44,14 @@ final class TombstonePurger implements Runnable {
   private volatile long removedRound;
 
   TombstonePurger(
-      Replica replica, ReplicatedShard shard, boolean isFirstReplica, MonotonicClock clock) {
+      Replica replica,
+      List<Member> members,
+      ReplicatedRegisters registers,
+      boolean isFirstReplica,
+      MonotonicClock clock) {
     this.replica = replica;
-    this.shard = shard;
+    this.members = members;
+    this.registers = registers;
     this.isFirstReplica = isFirstReplica;
     this.clock = clock;
   }
@@ -54,13 +60,13 @@ final class TombstonePurger implements Runnable {
   @Override
   public void run() {
     try {
-      while (true) {
+      while (!replica.isRetired()) {
         Thread.sleep(MIN_INTERVAL);
         long startNanos = clock.getNanos();
         try {
           purgeTombstones();
         } catch (IOException | RuntimeException e) {
-          LOG.info("Shard {} keeps its tombstones: {}", replica.getShardIndex(), e.getMessage());
+          LOG.info("Shard {} keeps its tombstones: {}", replica.getShard().index(), e.getMessage());
         }
         Thread.sleep(clock.getElapsedSince(startNanos).multipliedBy(IDLE_TO_PASS_RATIO));
       }
@@ -93,13 +99,13 @@ final class TombstonePurger implements Runnable {
 
   private void raiseWatermarks(long round) throws IOException {
     Map<Member, Long> sessionIds = new LinkedHashMap<>();
-    for (Member member : shard.getMembers()) {
+    for (Member member : members) {
       var request = ReplicaRequest.newBuilder().setRaiseMinRound(round);
       sessionIds.put(member, replica.sendRequest(member, request).getSessionId());
     }
     settleKeys(round, sessionIds);
     // This replica is last, so that it repeats the pass unless all others have the round.
-    for (Member member : shard.getMembers().reversed()) {
+    for (Member member : members.reversed()) {
       var _ =
           replica.sendRequest(
               member,
@@ -120,7 +126,7 @@ final class TombstonePurger implements Runnable {
               .map(Map.Entry::getKey)
               .toList();
       for (List<ByteString> keys : Lists.partition(differingKeys, MAX_CONCURRENT_WRITES)) {
-        Futures.mapConcurrently(keys, shard::rewriteVersion, Futures.VIRTUAL_THREADS);
+        Futures.mapConcurrently(keys, registers::rewriteVersion, Futures.VIRTUAL_THREADS);
       }
       if (!merged.truncated()) {
         return;
@@ -131,7 +137,7 @@ final class TombstonePurger implements Runnable {
 
   private boolean differBelow(long round, List<Register> registers) {
     Set<Ballot> ballots = new HashSet<>(Lists.transform(registers, Register::getAccepted));
-    if (registers.size() < shard.getMembers().size()) {
+    if (registers.size() < members.size()) {
       ballots.add(Ballot.getDefaultInstance());
     }
     return ballots.stream().filter(ballot -> ballot.getRound() < round).count() > 1;

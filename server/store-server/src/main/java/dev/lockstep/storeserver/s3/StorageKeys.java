@@ -1,6 +1,7 @@
 package dev.lockstep.storeserver.s3;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.common.HeldShards;
 import java.util.Locale;
 
 /** The keyspace layout. Uploads and parts are hidden objects, replicated like any other. */
@@ -11,7 +12,7 @@ final class StorageKeys {
   private StorageKeys() {}
 
   static ByteString getObjectKey(String bucket, String key) {
-    return ByteString.copyFromUtf8("o/" + bucket + "/" + key);
+    return ByteString.copyFrom(HeldShards.getStorageKey(bucket, key));
   }
 
   static ByteString getUploadPrefix(String bucket, String keyPrefix) {

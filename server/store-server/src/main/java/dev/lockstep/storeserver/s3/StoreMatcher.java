@@ -1,6 +1,7 @@
 package dev.lockstep.storeserver.s3;
 
 import com.google.common.primitives.Ints;
+import dev.lockstep.common.HeldShards;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storeserver.disk.Disk;
 import dev.lockstep.storeserver.replication.LocalMember;
@@ -18,17 +19,16 @@ public final class StoreMatcher {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMatcher.class);
   private static final String MEMBER_COUNT_HEADER = "x-lockstep-member-count";
 
-  private final int memberCount;
   private final Disk disk;
   private final LocalMember member;
 
-  public StoreMatcher(int memberCount, Disk disk, LocalMember member) {
-    this.memberCount = memberCount;
+  public StoreMatcher(Disk disk, LocalMember member) {
     this.disk = disk;
     this.member = member;
   }
 
   void checkRequest(S3Request request) {
+    int memberCount = getMemberCount();
     Integer expectedCount = Ints.tryParse(String.valueOf(request.findHeader(MEMBER_COUNT_HEADER)));
     if (expectedCount != null && expectedCount > memberCount) {
       throw createRefusal(
@@ -57,7 +57,10 @@ public final class StoreMatcher {
   }
 
   void addHeaders(Response response) {
-    response.getHeaders().put(MEMBER_COUNT_HEADER, memberCount);
+    response.getHeaders().put(MEMBER_COUNT_HEADER, getMemberCount());
+    member
+        .findHeldShards()
+        .ifPresent(shards -> response.getHeaders().put(HeldShards.HEADER, shards.format()));
     findPosition()
         .map(position -> WritePosition.formatList(List.of(position)))
         .ifPresent(header -> response.getHeaders().put(WritePosition.HEADER, header));
@@ -70,7 +73,6 @@ public final class StoreMatcher {
   }
 
   private boolean containsWrites(WritePosition position) {
-    // In a rolling upgrade from a release without ids, a majority can still lack the id.
     return isUnreplicated()
         ? disk.containsWrites(position)
         : member.fetchStoreId().map(position.processId()::equals).orElse(true);
@@ -78,7 +80,12 @@ public final class StoreMatcher {
 
   /** The members of a replicated store check each other's disks. */
   private boolean isUnreplicated() {
-    return memberCount == 1;
+    return !member.isReplicated();
+  }
+
+  /** Clients remember the greatest count, so it must not fall when members leave. */
+  private int getMemberCount() {
+    return member.getTopology().placement().getFoundingMemberCount();
   }
 
   private static S3Error createRefusal(Code code, String message) {

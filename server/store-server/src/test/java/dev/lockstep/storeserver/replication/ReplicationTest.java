@@ -3,33 +3,27 @@ package dev.lockstep.storeserver.replication;
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static dev.lockstep.storeserver.Directories.deleteDirectory;
-import static dev.lockstep.storeserver.Directories.replaceWithCopy;
 import static dev.lockstep.storeserver.TestCluster.waitUntil;
+import static dev.lockstep.storeserver.replication.CounterClients.getCounter;
+import static dev.lockstep.storeserver.replication.CounterClients.runAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.storeserver.disk.ContentFiles;
-import dev.lockstep.storeserver.disk.StagedContent;
+import dev.lockstep.storeserver.placement.Topology;
 import dev.lockstep.storeserver.proto.Ballot;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -45,7 +39,8 @@ class ReplicationTest {
   private static final int MEMBER_COUNT = 4;
 
   private static final ByteString KEY = ByteString.copyFromUtf8("key");
-  private static final int FIRST = new Topology(MEMBER_COUNT, 0).getShardIndex(KEY);
+  private static final int FIRST =
+      Topology.createRing(FaultyNetwork.listUrls(MEMBER_COUNT)).getShardIndex(KEY);
   private static final int SECOND = (FIRST + 1) % MEMBER_COUNT;
   private static final int THIRD = (FIRST + 2) % MEMBER_COUNT;
   private static final int COORDINATOR = (FIRST + 3) % MEMBER_COUNT;
@@ -196,91 +191,19 @@ class ReplicationTest {
     waitUntil("the third replica has the object", () -> network.getObjectCount(THIRD) == 1);
   }
 
-  /**
-   * Clients increment a counter by compare-and-swap. Linearizability requires that no value is
-   * acknowledged twice and that no read is below a value that was seen before the read began.
-   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void staysLinearizableWithLossyMessagesAndForgetfulDisks(long seed) throws IOException {
     network = new FaultyNetwork(directory, MEMBER_COUNT, seed);
     Random random = new Random(seed);
-    network.setInterceptor((_, _, delivery) -> deliverUnreliably(delivery, random));
-    Set<Long> acknowledgedValues = Sets.newConcurrentHashSet();
-    AtomicLong maxSeenValue = new AtomicLong();
-    AtomicBoolean isStopped = new AtomicBoolean();
-    List<Future<Boolean>> clients =
-        IntStream.range(0, 4)
-            .mapToObj(
-                _ ->
-                    runAsync(
-                        () -> {
-                          while (!isStopped.get()) {
-                            int index = random.nextInt(MEMBER_COUNT);
-                            incrementCounter(index, maxSeenValue, acknowledgedValues);
-                          }
-                          return true;
-                        }))
-            .toList();
-    try {
+    network.setInterceptor((_, _, delivery) -> FaultyNetwork.deliverUnreliably(delivery, random));
+    try (CounterClients clients = new CounterClients(network, KEY, MEMBER_COUNT, random)) {
       for (int restartCount = 0; restartCount < 10; restartCount++) {
-        int targetCount = acknowledgedValues.size() + 5;
-        waitUntil(
-            "more increments are acknowledged",
-            () ->
-                acknowledgedValues.size() >= targetCount
-                    || clients.stream().anyMatch(Future::isDone));
-        restartWithAmnesia(random.nextInt(MEMBER_COUNT), random);
+        clients.waitForIncrements();
+        network.restartWithAmnesia(random.nextInt(MEMBER_COUNT), random);
       }
-    } finally {
-      isStopped.set(true);
+      clients.stopAndCheck(COORDINATOR);
     }
-    clients.forEach(client -> assertThat(Futures.await(client)).isTrue());
-    assertThat(getCounter(readVersion(COORDINATOR))).isGreaterThanOrEqualTo(maxSeenValue.get());
-  }
-
-  private void incrementCounter(int index, AtomicLong maxSeenValue, Set<Long> acknowledgedValues) {
-    try {
-      long lowerBound = maxSeenValue.get();
-      ObjectVersion current = readVersion(index);
-      long value = getCounter(current);
-      assertThat(value).isGreaterThanOrEqualTo(lowerBound);
-      maxSeenValue.accumulateAndGet(value, Math::max);
-      if (swapCounter(index, current.getId(), value + 1)) {
-        assertThat(acknowledgedValues.add(value + 1)).as("%d is new", value + 1).isTrue();
-        maxSeenValue.accumulateAndGet(value + 1, Math::max);
-      }
-    } catch (IOException | LockstepException unknownOutcome) {
-      sleepUninterruptibly(Duration.ofMillis(1));
-    }
-  }
-
-  private void restartWithAmnesia(int index, Random random) throws IOException {
-    Path dataDirectory = network.getDataDirectory(index);
-    Path backup = directory.resolve("backup-" + index);
-    network.stopMember(index);
-    if (Files.exists(backup) && random.nextBoolean()) {
-      replaceWithCopy(dataDirectory, backup);
-    } else {
-      replaceWithCopy(backup, dataDirectory);
-      deleteDirectory(dataDirectory);
-    }
-    network.startMember(index);
-    network.waitUntilCaughtUp();
-  }
-
-  private static ReplicaResponse deliverUnreliably(FaultyNetwork.Delivery delivery, Random random)
-      throws IOException {
-    int fault = random.nextInt(20);
-    sleepUninterruptibly(Duration.ofMillis(fault == 0 ? 100 : random.nextInt(3)));
-    if (fault == 1) {
-      throw new IOException("injected request loss");
-    }
-    ReplicaResponse response = delivery.deliver();
-    if (fault == 2) {
-      throw new IOException("injected response loss");
-    }
-    return fault == 3 ? delivery.deliver() : response;
   }
 
   private void isolateMember(int index) {
@@ -298,30 +221,6 @@ class ReplicationTest {
   }
 
   private boolean swapCounter(int index, String expectedId, long value) throws IOException {
-    ByteString content = ByteString.copyFromUtf8(Long.toString(value));
-    ObjectVersion version =
-        ObjectVersion.newBuilder()
-            .setId(ContentFiles.generateId())
-            .setExists(true)
-            .setSize(content.size())
-            .setEtagBytes(content)
-            .build();
-    Write write =
-        new Write(
-            KEY,
-            version,
-            new StagedContent.Inline(content),
-            current -> current.getId().equals(expectedId));
-    return network.getMember(index).getKeyspace().applyWrite(write);
-  }
-
-  private static long getCounter(ObjectVersion version) {
-    return version.getExists() ? Long.parseLong(version.getEtag()) : 0;
-  }
-
-  private static <T> Future<T> runAsync(Callable<T> task) {
-    FutureTask<T> future = new FutureTask<>(task);
-    Thread.startVirtualThread(future);
-    return future;
+    return CounterClients.swapCounter(network.getMember(index), KEY, expectedId, value);
   }
 }

@@ -122,7 +122,7 @@ class ScrubberTest {
             throw new CancellationException();
           }
         };
-    new Scrubber(network.getDisk(0), 1, (_, _) -> {}, rateLimiter, InstantSource.fixed(now))
+    new Scrubber(network.getDisk(0), () -> 1, _ -> {}, rateLimiter, InstantSource.fixed(now))
         .runPassIfDue();
     return acquiredBytes.get();
   }

@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.disk.ContentFiles;
 import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.ObjectVersion;
+import dev.lockstep.storeserver.proto.Placement;
 import dev.lockstep.storeserver.proto.ReplicaRequest;
 import dev.lockstep.storeserver.proto.ReplicaResponse;
 import java.io.IOException;
@@ -138,14 +139,25 @@ class TombstonePurgeTest {
   }
 
   @Test
-  void refusesMemberOfEarlierReleaseAfterPurge() throws IOException {
-    putKey("deleted");
-    deleteKey("deleted");
+  void doesNotReviveObjectsOfOldDiskAfterSplit() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      putKey("key-" + index);
+    }
+    backUpDisk(1);
+    for (int index = 0; index < 10; index++) {
+      deleteKey("key-" + index);
+    }
     purgeUntilEntryCount(0);
-    ReplicaRequest fence = ReplicaRequest.newBuilder().setFence(true).build();
+    Placement.Builder split = network.getMember(0).getTopology().placement().toBuilder();
+    split.setEpoch(1).getShardsBuilder(0).setEpoch(1);
+    var _ = network.getMembership(0).proposePlacement(split.addShards(split.getShards(0)).build());
 
-    assertThatThrownBy(() -> network.getMember(1).sendRequest(fence))
-        .hasMessageContaining("upgrade");
+    network.stopMember(1);
+    replaceWithCopy(network.getDataDirectory(1), getBackup(1));
+    network.startMember(1);
+    network.waitUntilCaughtUp();
+
+    assertKeysOnEveryMajority("m/placement");
   }
 
   @ParameterizedTest

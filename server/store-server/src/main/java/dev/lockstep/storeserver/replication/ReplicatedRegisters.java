@@ -14,7 +14,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storeserver.disk.StagedContent;
 import dev.lockstep.storeserver.proto.Ballot;
-import dev.lockstep.storeserver.proto.Entry;
 import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
@@ -31,14 +30,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Coordinates the requests for one shard with CASPaxos: each key is a register that changes by one
- * prepare and one accept on a majority. There is no leader, so losing a member needs no failover.
+ * Coordinates requests with CASPaxos: each key is a register that changes by one prepare and one
+ * accept on a majority. There is no leader, so losing a member needs no failover. Each attempt uses
+ * the placement of its time.
  */
-final class ReplicatedShard implements Shard {
+final class ReplicatedRegisters implements Registers {
   /** Shorter than a client's socket timeout, so that the client gets a 503 and fails over. */
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
 
@@ -46,22 +48,19 @@ final class ReplicatedShard implements Shard {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(1), Duration.ofMillis(200));
   private static final int MAX_CONCURRENT_REPAIRS = 32;
 
-  private final Quorum quorum;
-  private final int selfIndex;
+  private final Supplier<ShardTable> tables;
   private final MonotonicClock clock;
   private final InstantSource wallClock;
   private final RandomGenerator random;
   private final Map<ByteString, CompletableFuture<ObjectVersion>> repairsByKey =
       new ConcurrentHashMap<>();
 
-  ReplicatedShard(
-      Quorum quorum,
-      int selfIndex,
+  ReplicatedRegisters(
+      Supplier<ShardTable> tables,
       MonotonicClock clock,
       InstantSource wallClock,
       RandomGenerator random) {
-    this.quorum = quorum;
-    this.selfIndex = selfIndex;
+    this.tables = tables;
     this.clock = clock;
     this.wallClock = wallClock;
     this.random = random;
@@ -71,7 +70,7 @@ final class ReplicatedShard implements Shard {
   public ObjectVersion readVersion(ByteString key) {
     var read = ReplicaRequest.newBuilder().setRead(ReplicaRequest.Read.newBuilder().setKey(key));
     while (true) {
-      Majority majority = readMajority(read);
+      Majority majority = retryRead(table -> readMajority(table.getQuorum(key), read));
       Optional<ObjectVersion> chosen =
           findChosenVersion(getRegisters(majority.responses()))
               .or(() -> findChosenVersion(getRegisters(majority.withLateResponse().get())));
@@ -96,12 +95,14 @@ final class ReplicatedShard implements Shard {
   }
 
   @Override
-  public EntryPage scanEntries(ByteString prefix, ByteString startKey, int limit) {
+  public MergedPages scanEntries(ByteString prefix, ByteString startKey, int limit) {
     var scan =
-        ReplicaRequest.Scan.newBuilder().setPrefix(prefix).setStartKey(startKey).setLimit(limit);
-    List<ReplicaResponse> responses =
-        readMajority(ReplicaRequest.newBuilder().setScan(scan)).responses();
-    MergedPages merged = MergedPages.merge(Lists.transform(responses, ReplicaResponse::getPage));
+        ReplicaRequest.Scan.newBuilder()
+            .setPrefix(prefix)
+            .setStartKey(startKey)
+            .setLimit(limit)
+            .build();
+    MergedPages merged = MergedPages.merge(retryRead(table -> scanShards(table, scan)));
     List<ByteString> unsettledKeys =
         merged.registersByKey().entrySet().stream()
             .filter(entry -> !isSettled(entry.getValue()))
@@ -115,18 +116,18 @@ final class ReplicatedShard implements Shard {
         merged.registersByKey().put(keys.get(index), List.of(register));
       }
     }
-    EntryPage.Builder page = EntryPage.newBuilder().setTruncated(merged.truncated());
-    merged
-        .registersByKey()
-        .forEach(
-            (key, registers) ->
-                page.addEntries(Entry.newBuilder().setKey(key).setRegister(registers.getFirst())));
-    return page.build();
+    return merged;
   }
 
-  @Override
-  public List<Member> getMembers() {
-    return quorum.getMembers();
+  /** Returns the {@link StoreIdentity} that a majority of a shard's replicas reports. */
+  Optional<String> fetchStoreId(int shardIndex) {
+    var read = ReplicaRequest.newBuilder().setRead(ReplicaRequest.Read.getDefaultInstance());
+    return retryRead(table -> readMajority(table.quorums().get(shardIndex), read))
+        .responses()
+        .stream()
+        .map(ReplicaResponse::getStoreId)
+        .filter(storeId -> !storeId.isEmpty())
+        .findAny();
   }
 
   /** Has a majority accept the current version of {@code key} with a new ballot. */
@@ -151,8 +152,10 @@ final class ReplicatedShard implements Shard {
 
   /** Returns the version that a majority has accepted with one ballot, if there is one. */
   private Optional<ObjectVersion> findChosenVersion(List<Register> registers) {
+    // All shards have the same number of replicas, in every epoch.
+    int majoritySize = tables.get().quorums().getFirst().getMajoritySize();
     return Multimaps.index(registers, Register::getAccepted).asMap().values().stream()
-        .filter(group -> group.size() >= quorum.getMajoritySize())
+        .filter(group -> group.size() >= majoritySize)
         .findAny()
         .map(group -> Iterables.getLast(group).getVersion());
   }
@@ -161,15 +164,18 @@ final class ReplicatedShard implements Shard {
     long startNanos = clock.getNanos();
     long promisedRound = 0;
     for (int attemptCount = 1; ; attemptCount++) {
+      ShardTable table = tables.get();
       // The wall clock only makes the first round likely to win; any value is safe.
       Ballot ballot =
           Ballot.newBuilder()
-              .setRound(Longs.max(promisedRound + 1, quorum.getMinRound(), wallClock.millis()))
+              .setRound(
+                  Longs.max(
+                      promisedRound + 1, table.getQuorum(key).getMinRound(), wallClock.millis()))
               .setProposerId(random.nextLong())
               .build();
       long roundStartNanos = clock.getNanos();
       Duration minDelay = Duration.ZERO;
-      switch (runRound(key, ballot, proposal)) {
+      switch (runRound(table, key, ballot, proposal)) {
         case Majority majority -> {
           return majority.responses().getFirst().getRegister().getVersion();
         }
@@ -188,7 +194,9 @@ final class ReplicatedShard implements Shard {
   }
 
   /** On success, every response holds the chosen version. */
-  private Quorum.Result runRound(ByteString key, Ballot ballot, @Nullable WriteProposal proposal) {
+  private static Quorum.Result runRound(
+      ShardTable table, ByteString key, Ballot ballot, @Nullable WriteProposal proposal) {
+    Quorum quorum = table.getQuorum(key);
     Map<Member, Long> sessions = quorum.snapshotSessions();
     var prepare = ReplicaRequest.Prepare.newBuilder().setKey(key).setBallot(ballot);
     Quorum.Result promises =
@@ -213,7 +221,7 @@ final class ReplicatedShard implements Shard {
             .setKey(key)
             .setBallot(ballot)
             .setVersion(next)
-            .setCoordinatorIndex(selfIndex);
+            .setCoordinatorId(table.selfId());
     if (proposal != null
         && next.getId().equals(proposal.getWrite().version().getId())
         && proposal.getWrite().content() instanceof StagedContent.Inline(ByteString bytes)) {
@@ -224,11 +232,34 @@ final class ReplicatedShard implements Shard {
     return quorum.broadcastRequest(ReplicaRequest.newBuilder().setAccept(accept), sessions);
   }
 
-  private Majority readMajority(ReplicaRequest.Builder request) {
+  private static Optional<Majority> readMajority(Quorum quorum, ReplicaRequest.Builder request) {
+    return quorum.broadcastRequest(request, Map.of()) instanceof Majority majority
+        ? Optional.of(majority)
+        : Optional.empty();
+  }
+
+  /** Returns the pages of a majority of each shard. */
+  private static Optional<List<EntryPage>> scanShards(ShardTable table, ReplicaRequest.Scan scan) {
+    List<Optional<Majority>> majorities =
+        Futures.mapConcurrently(
+            table.quorums(),
+            quorum -> readMajority(quorum, ReplicaRequest.newBuilder().setScan(scan)),
+            Futures.VIRTUAL_THREADS);
+    return majorities.stream().anyMatch(Optional::isEmpty)
+        ? Optional.empty()
+        : Optional.of(
+            majorities.stream()
+                .flatMap(majority -> majority.orElseThrow().responses().stream())
+                .map(ReplicaResponse::getPage)
+                .toList());
+  }
+
+  private <T> T retryRead(Function<ShardTable, Optional<T>> attempt) {
     long startNanos = clock.getNanos();
     for (int attemptCount = 1; ; attemptCount++) {
-      if (quorum.broadcastRequest(request, Map.of()) instanceof Majority majority) {
-        return majority;
+      Optional<T> result = attempt.apply(tables.get());
+      if (result.isPresent()) {
+        return result.get();
       }
       sleepBeforeRetry(startNanos, attemptCount, Duration.ZERO);
     }
@@ -238,7 +269,7 @@ final class ReplicatedShard implements Shard {
     if (attemptCount >= MIN_ATTEMPT_COUNT && clock.hasElapsed(startNanos, RETRY_TIMEOUT)) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
-          "no majority of caught-up replicas answered among " + quorum.getMembers());
+          "no majority of a shard's replicas has caught up and answered; see `lockstep store-members`");
     }
     Uninterruptibles.sleepUninterruptibly(
         minDelay.plus(BACKOFF.getDelay(attemptCount - 1, random)));

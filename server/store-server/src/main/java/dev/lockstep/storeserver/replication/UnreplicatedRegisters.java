@@ -2,21 +2,18 @@ package dev.lockstep.storeserver.replication;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.storeserver.disk.Disk;
-import dev.lockstep.storeserver.proto.EntryPage;
 import dev.lockstep.storeserver.proto.ObjectVersion;
 import dev.lockstep.storeserver.proto.Register;
 import java.io.IOException;
 import java.util.List;
 
-/** The only shard of a single-member store. It needs neither ballots nor tombstones. */
-final class UnreplicatedShard implements Shard {
+/** The keys of a single-member store. It needs neither ballots nor tombstones. */
+final class UnreplicatedRegisters implements Registers {
   private static final int SHARD_INDEX = 0;
 
   private final Disk disk;
-  private final Member member;
 
-  UnreplicatedShard(Disk disk, Member member) {
-    this.member = member;
+  UnreplicatedRegisters(Disk disk) {
     this.disk = disk;
   }
 
@@ -40,12 +37,7 @@ final class UnreplicatedShard implements Shard {
   }
 
   @Override
-  public EntryPage scanEntries(ByteString prefix, ByteString startKey, int limit) {
-    return disk.scanRegisters(SHARD_INDEX, prefix, startKey, limit);
-  }
-
-  @Override
-  public List<Member> getMembers() {
-    return List.of(member);
+  public MergedPages scanEntries(ByteString prefix, ByteString startKey, int limit) {
+    return MergedPages.merge(List.of(disk.scanRegisters(SHARD_INDEX, prefix, startKey, limit)));
   }
 }
