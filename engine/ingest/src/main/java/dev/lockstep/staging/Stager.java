@@ -15,6 +15,7 @@ import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.WriteLayout;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Resolution;
@@ -170,24 +171,29 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
-    return stageRows(schema, source, Optional::empty);
+    return stageRows(schema, source, Optional::empty, WriteLayout.UNDIVIDED);
   }
 
-  /** A large batch of a table that declares no order is sorted by {@code lookupColumnId}. */
+  /**
+   * A large batch is divided by {@code layout}. If its table declares no order, it is sorted by
+   * {@code lookupColumnId}.
+   */
   public List<StagedFile> stageRows(
-      TableSchema schema, RowSource source, Supplier<Optional<Integer>> lookupColumnId) {
+      TableSchema schema,
+      RowSource source,
+      Supplier<Optional<Integer>> lookupColumnId,
+      WriteLayout layout) {
     StagingOrder order = new StagingOrder(schema, lookupColumnId);
+    WriteDivider divider = new WriteDivider(order, layout);
     try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
         List<ColumnBuffer> buffers = batch.get().finishBuffers();
-        return buffers.getFirst().getRowCount() == 0
-            ? List.of()
-            : List.of(stageBuffers(order, buffers));
+        return buffers.getFirst().getRowCount() == 0 ? List.of() : stageSlices(divider, buffers);
       }
       try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
         if (reader != null && schema.hasPrimaryKey()) {
-          return stageKeyedColumns(order, new ColumnGroups(schema.columns(), reader));
+          return stageKeyedColumns(divider, new ColumnGroups(schema.columns(), reader));
         }
         if (reader != null) {
           try (ColumnPipeline rowGroups = new ColumnPipeline(schema.columns(), reader)) {
@@ -211,7 +217,7 @@ public final class Stager {
   }
 
   /** Keys are deduplicated per row group, so each file holds only one. */
-  private List<StagedFile> stageKeyedColumns(StagingOrder order, ColumnGroups rowGroups)
+  private List<StagedFile> stageKeyedColumns(WriteDivider divider, ColumnGroups rowGroups)
       throws IOException {
     List<StagedFile> files = new ArrayList<>();
     while (true) {
@@ -219,8 +225,12 @@ public final class Stager {
       if (buffers.isEmpty()) {
         return files;
       }
-      files.add(stageBuffers(order, buffers));
+      files.addAll(stageSlices(divider, buffers));
     }
+  }
+
+  private List<StagedFile> stageSlices(WriteDivider divider, List<ColumnBuffer> buffers) {
+    return divider.divideRows(buffers).map(slice -> stageBuffers(divider.order(), slice)).toList();
   }
 
   private StagedFile stageBuffers(StagingOrder order, List<ColumnBuffer> buffers) {

@@ -11,6 +11,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.query.fragment.FragmentRequest;
 import dev.lockstep.query.fragment.FragmentResult;
+import dev.lockstep.scan.service.ShardCache;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -157,6 +158,8 @@ public interface QueryEngine extends AutoCloseable {
    * continue.
    */
   void clearCaches();
+
+  ShardCache getShardCache();
 
   QueryMetrics getMetrics();
 

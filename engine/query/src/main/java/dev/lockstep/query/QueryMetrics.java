@@ -10,6 +10,7 @@ public record QueryMetrics(
     long scanCount,
     long coldScanCount,
     long residentScanCount,
+    long shardScanCount,
     long residentLoadCount,
     long pageSelectionCount,
     long cacheHitCount,

@@ -29,6 +29,9 @@ public final class ScanCounters {
     COLD_SCANS,
     /** Those of the {@link #SCANS} that read resident rows instead of files. */
     RESIDENT_SCANS,
+    /** Those of the {@link #RESIDENT_SCANS} whose table had only the keys of its shard. */
+    SHARD_SCANS,
+
     /** Files beside a materialized view whose rows were read from a resident table instead. */
     REPLACED_FILES,
     /** Row groups of which a lookup fetched only some pages. */

@@ -11,12 +11,17 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.KeyRange;
+import dev.lockstep.format.shard.KeyRanges;
+import dev.lockstep.format.shard.ShardAssignment;
+import dev.lockstep.format.shard.ShardKey;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
 import dev.lockstep.scan.vector.Batch;
@@ -29,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +54,9 @@ class RandomResidentTest extends ResidentTestBase {
   private Random random;
   private long now = START_TIME;
 
+  /** Null unless the table is sharded. */
+  private volatile ShardAssignment assignment;
+
   @ParameterizedTest
   @CsvSource({
     "1, UNKEYED, false, 100000000",
@@ -63,10 +72,64 @@ class RandomResidentTest extends ResidentTestBase {
     "11, WITH_VIEW, true, 200000"
   })
   void matchesFiles(long seed, Shape tableShape, boolean usesTextKeys, long capacityBytes) {
+    runHistory(seed, tableShape, usesTextKeys, capacityBytes);
+
+    assertThat(getTotal(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 2);
+    assertThat(getTotal(Counter.REPLACED_FILES) > STEP_COUNT).isEqualTo(shape == Shape.WITH_VIEW);
+  }
+
+  /** The node's keys grow, shrink and move, also under paused scans. */
+  @ParameterizedTest
+  @CsvSource({
+    "21, UNKEYED, false, 100000000",
+    "22, UNKEYED, true, 300000",
+    "23, KEYED, true, 100000000",
+    "24, KEYED_WITHOUT_TENANT, false, 100000000",
+    "25, LATEST_BY, false, 100000000",
+    "26, WITH_VIEW, false, 100000000"
+  })
+  void matchesFilesInShard(long seed, Shape tableShape, boolean usesTextKeys, long capacityBytes) {
+    ShardKey key =
+        new ShardKey("tenant", usesTextKeys ? ShardKey.Kind.TEXT : ShardKey.Kind.INTEGER);
+    assignment = new ShardAssignment(key, KeyRanges.ALL, 1);
+    runHistory(seed, tableShape, usesTextKeys, capacityBytes);
+
+    assertThat(getTotal(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 2);
+    assertThat(getTotal(Counter.SHARD_SCANS) > STEP_COUNT / 3)
+        .isEqualTo(shape != Shape.KEYED_WITHOUT_TENANT);
+    assertThat(getTotal(Counter.REPLACED_FILES) > STEP_COUNT / 2)
+        .isEqualTo(shape == Shape.WITH_VIEW);
+  }
+
+  /** Often keeps a part of the current keys, which needs no load. */
+  private void assignKeys() {
+    List<KeyRange> ranges =
+        KeyRange.divideAt(
+            IntStream.range(0, TENANT_COUNT)
+                .mapToObj(tenant -> DecodedColumn.encodeValue(createKey(tenant)))
+                .toList());
+    boolean shrinks = random.nextBoolean();
+    KeyRanges keys =
+        new KeyRanges(
+            ranges.stream()
+                .filter(range -> !shrinks || assignment.keys().enclosesRange(range))
+                .filter(_ -> random.nextInt(4) > 0)
+                .toList());
+    assignment = new ShardAssignment(assignment.key(), keys, 0.5);
+    if (random.nextBoolean()) {
+      var _ = resident.applyShardAssignment(TableHistory.NAME.dataset());
+    }
+  }
+
+  private void runHistory(long seed, Shape tableShape, boolean usesTextKeys, long capacityBytes) {
     random = new Random(seed + Long.getLong("lockstep.scan.seed", 0));
     hasTextKeys = usesTextKeys;
     createTable(tableShape, new ResidentLimits(capacityBytes, /* isEager= */ true));
+    resident.setShardFinder(_ -> assignment);
     for (int step = 0; step < STEP_COUNT; step++) {
+      if (assignment != null && random.nextInt(8) == 0) {
+        assignKeys();
+      }
       for (int gap = random.nextInt(10) == 0 ? 12 : 1; gap > 0; gap--) {
         commitChange();
       }
@@ -94,9 +157,6 @@ class RandomResidentTest extends ResidentTestBase {
     awaitBackgroundWork(resident);
     resident.clearCaches();
     pausedScans.forEach(this::finishScan);
-
-    assertThat(getTotal(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 2);
-    assertThat(getTotal(Counter.REPLACED_FILES) > STEP_COUNT).isEqualTo(shape == Shape.WITH_VIEW);
     awaitBackgroundWork(resident);
     resident.clearCaches();
     assertThat(resident.getResidentBytes()).isZero();
@@ -197,6 +257,13 @@ class RandomResidentTest extends ResidentTestBase {
   }
 
   private Filter selectRandomTenant() {
+    if (assignment != null && random.nextInt(5) == 0) {
+      // As a fragment does, whose coordinator may have other split points.
+      Value point = DecodedColumn.encodeValue(createKey(random.nextInt(TENANT_COUNT)));
+      List<KeyRange> ranges = new ArrayList<>(assignment.keys().ranges());
+      ranges.addAll(KeyRange.divideAt(List.of(point)));
+      return ranges.get(random.nextInt(ranges.size())).toFilter(TENANT);
+    }
     return selectKey(TENANT, random.nextInt(TENANT_COUNT));
   }
 

@@ -150,7 +150,10 @@ final class RowLoader {
       return workspace.runLoad(
           () ->
               stager.stageRows(
-                  table.schema(), source, () -> dependencies.lookupKeys().findColumnId(table)));
+                  table.schema(),
+                  source,
+                  () -> dependencies.lookupKeys().findColumnId(table),
+                  dependencies.config().writeLayouts().apply(table.name().dataset())));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

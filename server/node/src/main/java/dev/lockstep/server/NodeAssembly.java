@@ -74,6 +74,7 @@ import dev.lockstep.server.query.QueryService;
 import dev.lockstep.server.query.RemoteFragments;
 import dev.lockstep.server.query.ReplicaWarmer;
 import dev.lockstep.server.query.ShapeGossip;
+import dev.lockstep.server.query.ShardWarmer;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRecorder;
@@ -141,6 +142,7 @@ final class NodeAssembly {
 
   private final NodeCache nodeCache;
   private final QueryEngine engine;
+  private final NodeShards shards;
   private final SlotScheduler scheduler;
   private final StarvationLimit starvationLimit = StarvationLimit.createForProcess();
   private final TenantShares tenantShares = new TenantShares(CLOCK);
@@ -211,6 +213,13 @@ final class NodeAssembly {
                     ? queryConfig
                     : queryConfig.toBuilder().setExecutorMemoryBytes(0).build(),
                 blockCache));
+    shards =
+        new NodeShards(
+            membership,
+            engine.getShardCache(),
+            new ClusterDuties(membership, filePusher, rpcClient),
+            isEnabled(Optimization.SHARDS) ? config.tuning().shardBytes() : 0);
+    shards.registerMetrics(metrics);
   }
 
   private Maintenance startMaintenance(
@@ -397,6 +406,7 @@ final class NodeAssembly {
 
     ReplicaWarmer warmer = new ReplicaWarmer(executor, membership, rpcClient);
     warmer.register(rpcServer);
+    new ShardWarmer(engine.getShardCache(), warmer, membership).register(metrics);
     shutdown
         .add(new WorkingSetSaver(executor, new WorkingSetStore(store), retention::getPolicy))
         .start(
@@ -513,18 +523,27 @@ final class NodeAssembly {
     LongAdder receivedFileCount = new LongAdder();
     LookupColumnClient.registerHandler(rpcServer, engine::findLookupColumn);
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
-    new FileReceiver(
+    FileReceiver receiver =
+        new FileReceiver(
             (location, content) -> {
               engine.offerFile(location, content);
               receivedFileCount.increment();
             },
             table -> engine.isFollowed(table) || duties.compactsTable(table),
             table -> engine.ignoresCompaction(table) && !duties.compactsTable(table),
-            CLOCK)
-        .register(
-            rpcServer,
-            (table, files) ->
-                starvationLimit.runOptionalTask(() -> engine.preloadFiles(table, files)));
+            shards::findSubscription,
+            CLOCK);
+    receiver.register(
+        rpcServer,
+        (table, files) -> starvationLimit.runOptionalTask(() -> engine.preloadFiles(table, files)));
+    metrics.addCounter(
+        "received_file.bytes",
+        "Bytes of the data files that were pushed to this node",
+        receiver::getReceivedBytes);
+    metrics.addCounter(
+        "received_metadata.bytes",
+        "Bytes of the metadata that was pushed to this node",
+        feed::getReceivedBytes);
     metrics.addCounter("received_files", "Data files that writers pushed", receivedFileCount::sum);
     metrics.addCounter(
         "pushed.bytes", "Files and metadata pushed to owners", pusher::getPushedBytes);
@@ -559,7 +578,8 @@ final class NodeAssembly {
     return TransactionConfig.createDefault(
             createEmptyDirectory("staging"), config.network().security().clusterSecret())
         .withImportPrefixes(config.importPrefixes())
-        .withUploadListener(filePusher::pushUploads);
+        .withUploadListener(filePusher::pushUploads)
+        .withWriteLayouts(shards::getWriteLayout);
   }
 
   private Path createEmptyDirectory(String name) throws IOException {

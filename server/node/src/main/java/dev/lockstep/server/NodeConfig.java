@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.Zones;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.QueryConfig;
@@ -173,7 +174,11 @@ public record NodeConfig(
       Set<Optimization> disabledOptimizations,
       Duration slowQueryThreshold,
       long compactedFileBytes,
-      long fragmentRowsPerCore) {
+      long fragmentRowsPerCore,
+      long shardBytes) {
+    /** A node has room for two shards, or for one while it loads another. */
+    public static final long DEFAULT_SHARD_BYTES = MemoryBudget.RESIDENT_BYTES / 2;
+
     private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
     private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
 
@@ -183,6 +188,7 @@ public record NodeConfig(
 
     public Tuning {
       disabledOptimizations = Sets.immutableEnumSet(disabledOptimizations);
+      checkArgument(shardBytes >= 0, "shard-size=%s is negative", shardBytes);
       checkArgument(
           compactedFileBytes >= MIN_COMPACTED_FILE_BYTES
               && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES,
@@ -199,7 +205,8 @@ public record NodeConfig(
           disabledOptimizations,
           slowQueryThreshold,
           DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
-          QueryConfig.FRAGMENT_ROWS_PER_CORE);
+          QueryConfig.FRAGMENT_ROWS_PER_CORE,
+          DEFAULT_SHARD_BYTES);
     }
 
     public boolean isEnabled(Optimization optimization) {

@@ -15,6 +15,8 @@ public enum Optimization {
   MEMORY_CACHE,
   /** Keeps the recent rows of tables that are both queried and written in native memory. */
   RESIDENT_TABLES,
+  /** Divides a dataset whose recent rows exceed the memory of a node by ranges of its key. */
+  SHARDS,
   /** Runs statements on cached plans in Java instead of in DuckDB. */
   JAVA_EXECUTOR,
   /** Divides a large aggregation among the nodes that own its files. */

@@ -32,7 +32,8 @@ class FragmentedQueryTest {
             Set.of(Optimization.WARM_UP, Optimization.RESIDENT_TABLES),
             Duration.ofMinutes(1),
             /* compactedFileBytes= */ 1 << 20,
-            /* fragmentRowsPerCore= */ 20));
+            /* fragmentRowsPerCore= */ 20,
+            NodeConfig.Tuning.DEFAULT_SHARD_BYTES));
     gateway = cluster.startNode(Duty.INGEST, Duty.SEQUENCER);
     nodes = Stream.generate(() -> cluster.startNode(Duty.QUERY)).limit(4).toList();
     TestCluster.waitForMembers(

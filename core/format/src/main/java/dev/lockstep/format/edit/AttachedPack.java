@@ -6,6 +6,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,15 +27,15 @@ public record AttachedPack(String objectKey, ByteString content) {
                 if (!file.location().objectKey().equals(objectKey)) {
                   return file;
                 }
-                files.add(
-                    embedFile(((Change.OnTable) change).target().name(), file.location(), pack));
+                files.add(embedFile(((Change.OnTable) change).target().name(), file, pack));
                 return file.withLocation(files.getLast().location());
               }));
     }
     return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
   }
 
-  private EmbeddedFile embedFile(TableName table, FileLocation source, PackWriter pack) {
+  private EmbeddedFile embedFile(TableName table, DataFile file, PackWriter pack) {
+    FileLocation source = file.location();
     ByteString bytes =
         content.substring(
             Math.toIntExact(source.offset()), Math.toIntExact(source.offset() + source.length()));
@@ -46,6 +47,6 @@ public record AttachedPack(String objectKey, ByteString content) {
             bytes.size(),
             source.checksum(),
             source.tail());
-    return new EmbeddedFile(table, target, bytes);
+    return new EmbeddedFile(table, target, file.bounds(), bytes);
   }
 }

@@ -367,6 +367,11 @@ public final class ColumnBuffer {
     return bytes.readWord(offset, length);
   }
 
+  /** Like {@link #getValue}, for a row. Returns null for a NULL. */
+  public @Nullable Value findRowValue(int row) {
+    return nullCount > 0 && nullRows.get(row) ? null : getValue(findValueIndex(row));
+  }
+
   /** Returns the non-null value at {@code index} in the form of bounds and keys. */
   public Value getValue(int index) {
     TypeKind kind = column.type().kind();

@@ -72,11 +72,19 @@ final class SealPlanner {
       }
       // A backlog of small files is also sealed at once, if it has grown to a complete run.
       if (weight >= weights.getSealWeight()
-          || weight * MAX_MEAN_FILES_PER_RUN >= weights.getSealWeight() * (end - start)) {
+          || weight * MAX_MEAN_FILES_PER_RUN
+              >= weights.getSealWeight() * countWrites(files.subList(start, end))) {
         largeRuns.add(files.subList(start, end));
       }
     }
     return largeRuns;
+  }
+
+  /** The slices of one commit count once, unless they are too many for one step. */
+  private static long countWrites(List<FileEntry> run) {
+    return run.size() == CompactionPlan.MAX_INPUT_COUNT
+        ? run.size()
+        : run.stream().mapToLong(SealPlanner::getVersion).distinct().count();
   }
 
   boolean hasRuns() {

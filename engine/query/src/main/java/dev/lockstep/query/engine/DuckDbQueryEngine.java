@@ -39,6 +39,7 @@ import dev.lockstep.query.predicate.PredicateCompiler;
 import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.service.ShardCache;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.ObjectStore;
@@ -374,6 +375,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
+  public ShardCache getShardCache() {
+    return components.scanner();
+  }
+
+  @Override
   public OptionalInt findLookupColumn(long tableId) {
     return components.scanner().findLookupColumn(tableId);
   }
@@ -410,6 +416,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.get(ScanCounters.Counter.SCANS),
         totals.get(ScanCounters.Counter.COLD_SCANS),
         totals.get(ScanCounters.Counter.RESIDENT_SCANS),
+        totals.get(ScanCounters.Counter.SHARD_SCANS),
         totals.get(ScanCounters.Counter.RESIDENT_LOADS),
         totals.get(ScanCounters.Counter.PAGE_SELECTIONS),
         totals.get(ScanCounters.Counter.CACHE_HITS),

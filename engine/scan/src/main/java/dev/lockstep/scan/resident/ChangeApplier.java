@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
@@ -42,11 +43,17 @@ final class ChangeApplier {
 
   /** Returns whether {@link #applyEntry} reads a file for {@code entry}. */
   boolean readsFile(FileEntry entry) {
-    return switch (entry.content()) {
-      case EntryContent.Rows _ -> layout.hasPrimaryKey() || mayReachFloor(entry);
-      case EntryContent.EqualityDelete _ -> mayReachFloor(entry);
-      case EntryContent.PredicateDelete _ -> false;
-    };
+    return mayReachShard(entry)
+        && switch (entry.content()) {
+          case EntryContent.Rows _ -> layout.hasPrimaryKey() || mayReachFloor(entry);
+          case EntryContent.EqualityDelete _ -> mayReachFloor(entry);
+          case EntryContent.PredicateDelete _ -> false;
+        };
+  }
+
+  private boolean mayReachShard(FileEntry entry) {
+    TableShard shard = rows.getShard();
+    return shard.isWhole() || entry.content().mayMatch(shard.toFilter());
   }
 
   private boolean mayReachFloor(FileEntry entry) {
@@ -60,7 +67,11 @@ final class ChangeApplier {
    */
   boolean applyEntries(ScanContext context, List<FileEntry> entries, int version) {
     hasOmittedRows = false;
-    entries.forEach(entry -> applyEntry(context, entry, version));
+    for (FileEntry entry : entries) {
+      if (mayReachShard(entry)) {
+        applyEntry(context, entry, version);
+      }
+    }
     return !hasOmittedRows;
   }
 

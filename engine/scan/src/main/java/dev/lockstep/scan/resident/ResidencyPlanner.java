@@ -7,6 +7,8 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.ShardAssignment;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -54,12 +56,27 @@ final class ResidencyPlanner {
   private static final int UNIQUE_KEYS_PER_PARTITION = 256;
   private static final int TIME_SAMPLE_COUNT = 15;
 
-  record Plan(RowLayout layout, long floor, RecentTime recentTime) {}
+  record Plan(RowLayout layout, TableShard shard, long floor, RecentTime recentTime) {
+    /**
+     * A shard starts with all of the period that it is sized for. The first samples rarely show the
+     * longest window, and a second load of so many rows takes seconds.
+     */
+    long getLoadedFloor() {
+      if (shard.isWhole() || floor == ResidentRows.NO_FLOOR) {
+        return floor;
+      }
+      Column timeColumn = layout.getColumns().get(layout.getTimeColumn());
+      long period = RecentTime.convertDuration(ShardAssignment.RESIDENT_PERIOD, timeColumn);
+      return Math.min(floor, LongMath.saturatedSubtract(recentTime.getTime(), period));
+    }
+  }
 
   private final ScanContext context;
   private final Table table;
   private final TableSchema schema;
   private final List<ScanSample> samples;
+  private final TableShard shard;
+  private final double rowShare;
   private final ResidentLimits limits;
   private final FileStore store;
   private final Function<ScanRequest, Scan> fileScanner;
@@ -68,15 +85,16 @@ final class ResidencyPlanner {
       ScanContext context,
       Table table,
       List<ScanSample> samples,
-      ResidentLimits limits,
-      FileStore store,
+      ResidentEnvironment environment,
       Function<ScanRequest, Scan> fileScanner) {
     this.context = context;
     this.table = table;
     this.schema = table.getSchema();
     this.samples = samples;
-    this.limits = limits;
-    this.store = store;
+    this.shard = environment.assignments().findShard(table);
+    this.rowShare = shard.isWhole() ? 1 : environment.assignments().getShare(table);
+    this.limits = environment.limits();
+    this.store = environment.store();
     this.fileScanner = fileScanner;
   }
 
@@ -88,6 +106,9 @@ final class ResidencyPlanner {
    */
   Optional<Plan> createPlan(
       @Nullable ResidentTable current, Set<Integer> addedColumnIds, Set<Integer> wideColumnIds) {
+    if (shard.isEmpty()) {
+      return Optional.empty();
+    }
     RowLayout old = current == null ? null : current.getLayout();
     int oldTimeId = old == null ? 0 : old.getColumnId(old.getTimeColumn());
     int timeId = chooseColumn(ScanSample::timeColumnId, oldTimeId);
@@ -104,17 +125,18 @@ final class ResidencyPlanner {
     } else if (timeId != 0) {
       sampleLastCommit(schema.getColumn(timeId), recentTime);
     }
-    long rowCount = table.findSummary().map(EntrySummary::rowCount).orElse(0L);
+    long rowCount = (long) (rowShare * table.findSummary().map(EntrySummary::rowCount).orElse(0L));
     OptionalLong floor = chooseFloor(timeId, recentTime.getTime(), rowCount);
     if (floor.isEmpty()) {
       return Optional.empty();
     }
     Set<Integer> columnIds = chooseColumns(timeId, floor.orElseThrow());
     columnIds.addAll(addedColumnIds);
+    columnIds.add(shard.columnId());
     RowLayout layout =
         new RowLayout(
             schema, columnIds, wideColumnIds, lookupId, timeId, chooseBits(lookupId, rowCount));
-    return Optional.of(new Plan(layout, floor.orElseThrow(), recentTime));
+    return Optional.of(new Plan(layout, shard, floor.orElseThrow(), recentTime));
   }
 
   /** Returns the most frequent column, unless {@code currentId} has half as many scans, or 0. */
@@ -137,6 +159,8 @@ final class ResidencyPlanner {
     List<FileEntry> entries =
         table.readChanges(List.of(table.getManifest().lastChange())).getFirst().entries().stream()
             .filter(entry -> !entry.isDelete())
+            .sorted(Comparator.comparing(entry -> !entry.content().mayMatch(shard.toFilter())))
+            .limit(1)
             .toList();
     try (BatchSource rows = new RawFileReader(context, store, List.of(timeColumn), entries)) {
       Batch batch = rows.readBatch();
@@ -193,7 +217,7 @@ final class ResidencyPlanner {
     }
     Filter times = new Filter.Range(timeId, Value.ofLong(floor), true, null, false);
     try (Scan scan = fileScanner.apply(ScanRequest.of(table, List.of(), times))) {
-      return scan.estimateRowCount();
+      return (long) (rowShare * scan.estimateRowCount());
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  * @param contexts supplies a context for each task that no statement waits for
  * @param executor runs such tasks
  * @param internalScanner reads the files without affecting what the node follows
+ * @param assignments the keys that this node holds of each sharded dataset
  * @param usedBytes the native memory of all tables, those that only scans still hold included
  */
 record ResidentEnvironment(
@@ -25,6 +26,7 @@ record ResidentEnvironment(
     Supplier<ScanContext> contexts,
     Executor executor,
     BiFunction<ScanContext, ScanRequest, Scan> internalScanner,
+    LocalShards assignments,
     AtomicLong usedBytes) {
   /** Returns whether the tables use more than {@code fraction} of the capacity. */
   boolean exceedsCapacity(double fraction) {

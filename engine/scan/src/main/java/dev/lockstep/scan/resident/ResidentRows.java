@@ -1,9 +1,12 @@
 package dev.lockstep.scan.resident;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time changes it, and any thread may call {@link #visitRuns}.
  *
  * <p>A reader does not block the writer. Instead it checks {@link #canRead} after it has retained
- * its runs: the floor and the oldest version rise before any row is dropped for them.
+ * its runs: the floor and the oldest version rise, and the shard shrinks, before any row is dropped
+ * for them.
  */
 final class ResidentRows {
   /** The floor of a table that has all rows, those without a time included. */
@@ -55,10 +59,12 @@ final class ResidentRows {
 
   private long chargedBytes;
   private volatile long floor;
+  private volatile TableShard shard;
   private volatile int oldestVersion;
   private volatile int firstWholeVersion;
 
-  ResidentRows(RowLayout layout, NativeMemory memory, long floor) {
+  ResidentRows(RowLayout layout, NativeMemory memory, long floor, TableShard shard) {
+    this.shard = shard;
     this.layout = layout;
     this.memory = memory;
     this.floor = floor;
@@ -82,6 +88,17 @@ final class ResidentRows {
     return floor;
   }
 
+  TableShard getShard() {
+    return shard;
+  }
+
+  /** Gives up the keys outside {@code newShard}. Their rows end at {@code nextVersion}. */
+  void restrictShard(TableShard newShard, int nextVersion) {
+    checkArgument(shard.enclosesShard(newShard), "newShard=%s exceeds shard=%s", newShard, shard);
+    shard = newShard;
+    deleteMatches(newShard.keys().computeComplement().toFilter(newShard.columnId()), nextVersion);
+  }
+
   synchronized void raiseFloor(long newFloor) {
     floor = Math.max(floor, newFloor);
   }
@@ -103,6 +120,7 @@ final class ResidentRows {
   boolean canRead(RunRange range) {
     CommitSet commits = range.commits();
     return retainsVersion(range.version())
+        && shard.coversFilter(range.filter())
         && (commits == null
             ? range.times().min() >= floor
             : commits.firstVersion() >= firstWholeVersion);
@@ -198,6 +216,7 @@ final class ResidentRows {
         !layout.hasPrimaryKey()
             && (layout.getTimeColumn() == RowLayout.NONE
                 || separateByTime(buffer, numbers, version, usualTimes));
+    omitOtherKeys(buffer, numbers);
     grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
     RunCompactor compactor = createCompactor(workspace);
     for (int group = 0; group < grouper.getPartitions().size(); group++) {
@@ -234,6 +253,35 @@ final class ResidentRows {
       numbers[row] = LANE_COUNT * layout.computePartition(key);
     }
     return numbers;
+  }
+
+  /** A small write, or one that was divided at other keys, has rows of other shards too. */
+  private void omitOtherKeys(RowBuffer buffer, int[] numbers) {
+    TableShard held = shard;
+    if (held.isWhole()) {
+      return;
+    }
+    int column = layout.findColumn(held.columnId());
+    long[] codes = buffer.getCodes(column);
+    boolean[] nulls = buffer.findNulls(column);
+    boolean holdsNull = held.keys().containsKey(null);
+    int testedRow = -1;
+    boolean holdsKey = false;
+    for (int row = 0; row < buffer.getRowCount(); row++) {
+      boolean isNull = nulls != null && nulls[row];
+      if (!isNull && (testedRow < 0 || codes[row] != codes[testedRow])) {
+        testedRow = row;
+        holdsKey =
+            held.keys()
+                .containsKey(
+                    layout.getKind(column) == CodeKind.BYTES
+                        ? Value.ofBytes(buffer.getEntries().copyEntry((int) codes[row]))
+                        : Value.ofLong(codes[row]));
+      }
+      if (!(isNull ? holdsNull : holdsKey)) {
+        numbers[row] = RowGrouper.OMITTED;
+      }
+    }
   }
 
   /** Moves rows to their lanes, and returns whether it omits none. */
@@ -334,9 +382,16 @@ final class ResidentRows {
   void deleteKeys(Workspace workspace, int version) {
     RowBuffer buffer = workspace.input;
     int[] numbers = sharedKeyIndex == null ? numberPartitions(workspace) : null;
+    if (numbers != null) {
+      omitOtherKeys(buffer, numbers);
+    }
     for (int row = 0; row < buffer.getRowCount(); row++) {
-      Partition partition = getOrCreatePartition(numbers == null ? 0 : numbers[row]);
-      var _ = tryEndPredecessor(partition, buffer, row, version, /* isConditional= */ false);
+      int number = numbers == null ? 0 : numbers[row];
+      if (number != RowGrouper.OMITTED) {
+        var _ =
+            tryEndPredecessor(
+                getOrCreatePartition(number), buffer, row, version, /* isConditional= */ false);
+      }
     }
   }
 

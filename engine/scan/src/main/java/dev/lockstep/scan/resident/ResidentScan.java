@@ -162,6 +162,7 @@ final class ResidentScan implements Scan {
     RowLayout layout = rows.getLayout();
     Set<Integer> columnIds = filter.getColumnIds();
     columnIds.remove(layout.getColumnId(layout.getTimeColumn()));
+    columnIds.remove(rows.getShard().columnId());
     if (range.partitions() != null) {
       columnIds.remove(layout.getColumnId(layout.getLookupColumn()));
     }

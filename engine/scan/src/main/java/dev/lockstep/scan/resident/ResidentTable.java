@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -279,6 +280,22 @@ final class ResidentTable {
     } finally {
       writerLock.unlock();
     }
+  }
+
+  /** Returns whether {@link #restrictShard} can keep all rows of {@code shard}. */
+  boolean containsShard(TableShard shard) {
+    return rows.getShard().enclosesShard(shard)
+        && (shard.isWhole() || getLayout().findColumn(shard.columnId()) != RowLayout.NONE);
+  }
+
+  /** Drops the rows of other keys, if it {@link #containsShard}. Running scans keep theirs. */
+  void restrictShard(TableShard shard) {
+    runLockedWriter(
+        () -> {
+          if (containsShard(shard) && !shard.equals(rows.getShard())) {
+            rows.restrictShard(shard, getRowVersion(appliedVersion) + 1);
+          }
+        });
   }
 
   /** Gives up the versions that were superseded {@link #RETAINED_TICK_COUNT} calls ago. */

@@ -5,6 +5,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
@@ -32,6 +33,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +71,7 @@ public final class ResidentTables {
    */
   public ResidentTables(
       ResidentLimits limits,
+      LocalShards assignments,
       FileStore store,
       MonotonicClock clock,
       Supplier<ScanContext> contexts,
@@ -77,7 +80,14 @@ public final class ResidentTables {
       BiFunction<ScanContext, ScanRequest, Scan> internalScanner) {
     this.environment =
         new ResidentEnvironment(
-            limits, store, clock, contexts, executor, internalScanner, new AtomicLong());
+            limits,
+            store,
+            clock,
+            contexts,
+            executor,
+            internalScanner,
+            assignments,
+            new AtomicLong());
     this.fileScanner = fileScanner;
     this.lastTickNanos = clock.getNanos();
   }
@@ -101,7 +111,8 @@ public final class ResidentTables {
       ScanContext context, ScanRequest request, RollupRequest rollup) {
     LiveRowScan files = fileScanner.apply(context, request);
     TableResidency residency = tablesById.get(request.table().getId());
-    if (residency == null || LookupColumns.findLookup(request.filter()).isEmpty()) {
+    if (residency == null
+        || (LookupColumns.findLookup(request.filter()).isEmpty() && !readsOwnShard(request))) {
       return files.splitByRollup(rollup);
     }
     residency.getDemand().recordViewScan(ScanSample.of(request, request.table().getSchema()));
@@ -121,6 +132,11 @@ public final class ResidentTables {
                         split.rawFileCount()));
   }
 
+  private boolean readsOwnShard(ScanRequest request) {
+    TableShard shard = environment.assignments().findShard(request.table());
+    return !shard.isWhole() && shard.coversFilter(request.filter());
+  }
+
   /** Returns some of {@code files}, and passes a scan of their rows to {@code consumer}. */
   private List<FileEntry> replaceFiles(
       ScanContext context,
@@ -136,7 +152,7 @@ public final class ResidentTables {
     }
     RunRange range =
         openRange(
-            context, request, residency, resident, requested -> requested.partitions() != null);
+            context, request, residency, resident, requested -> isSelective(resident, requested));
     WholeCommits.Replacement replacement =
         range == null
             ? null
@@ -156,7 +172,18 @@ public final class ResidentTables {
     return replacement.entries();
   }
 
+  /** The files of such a scan hold mostly other keys, so it reads resident rows where it can. */
+  private static boolean isSelective(ResidentTable resident, RunRange range) {
+    return range.partitions() != null || !resident.getRows().getShard().isWhole();
+  }
+
   private Scan openRows(ScanContext context, ScanRequest request, TableSchema schema) {
+    TableShard shard = environment.assignments().findShard(request.table());
+    // A lookup of another shard's key still shows what the scans of this one will read.
+    if (!shard.coversFilter(request.filter())
+        && (shard.isEmpty() || LookupColumns.findLookup(request.filter()).isEmpty())) {
+      return fileScanner.apply(context, request);
+    }
     TableResidency residency = getOrCreateResidency(request.table());
     residency.getDemand().recordScan(request.table(), ScanSample.of(request, schema));
     Scan scan = tryOpenResidentRows(context, request, residency);
@@ -209,7 +236,9 @@ public final class ResidentTables {
       Predicate<RunRange> isSuitable) {
     int requestedVersion = resident.getRowVersion(request.table().getContentVersion());
     RunRange range = RunRange.of(resident.getLayout(), requestedVersion, request.filter());
-    if (!isSuitable.test(range) || !resident.getRows().retainsVersion(requestedVersion)) {
+    if (!isSuitable.test(range)
+        || !resident.getRows().getShard().coversFilter(request.filter())
+        || !resident.getRows().retainsVersion(requestedVersion)) {
       return null;
     }
     OptionalLong version = residency.findReadVersion(context, resident, request);
@@ -237,9 +266,9 @@ public final class ResidentTables {
             residency,
             resident,
             requested ->
-                requested.partitions() == null
-                    ? requested.times().min() >= floor && !sortsManyRuns
-                    : requested.times().min() >= floor || requested.times().max() > floor);
+                isSelective(resident, requested)
+                    ? requested.times().min() >= floor || requested.times().max() > floor
+                    : requested.times().min() >= floor && !sortsManyRuns);
     if (range == null) {
       return null;
     }
@@ -269,6 +298,9 @@ public final class ResidentTables {
           }
           environment.store().addCount(context, ScanCounters.Counter.SCANS, 1);
           environment.store().addCount(context, ScanCounters.Counter.RESIDENT_SCANS, 1);
+          if (!rows.getShard().isWhole()) {
+            environment.store().addCount(context, ScanCounters.Counter.SHARD_SCANS, 1);
+          }
         });
   }
 
@@ -289,6 +321,23 @@ public final class ResidentTables {
         .filter(
             name -> Identifiers.normalize(name.dataset()).equals(Identifiers.normalize(dataset)))
         .toList();
+  }
+
+  /** Returns the newest known version of each scanned table of {@code dataset}. */
+  public List<Table> listScannedTables(String dataset) {
+    return streamResidencies(dataset)
+        .map(residency -> residency.getDemand().getNewestTable())
+        .toList();
+  }
+
+  /** Adapts the tables of {@code dataset} to their keys, and returns whether one is loading. */
+  public boolean applyAssignment(String dataset) {
+    streamResidencies(dataset).forEach(TableResidency::applyAssignment);
+    return streamResidencies(dataset).anyMatch(TableResidency::isLoading);
+  }
+
+  private Stream<TableResidency> streamResidencies(String dataset) {
+    return listTables(dataset).stream().flatMap(name -> Stream.ofNullable(tablesByName.get(name)));
   }
 
   /** Applies the commits of the resident ones of {@code names} in the background. */

@@ -11,21 +11,25 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record RunRange(
-    int version, int @Nullable [] partitions, TimeRange times, @Nullable CommitSet commits) {
+    int version,
+    Filter filter,
+    int @Nullable [] partitions,
+    TimeRange times,
+    @Nullable CommitSet commits) {
   static RunRange of(RowLayout layout, int version, Filter filter) {
-    return new RunRange(version, null, TimeRange.ALL, null).withFilter(layout, filter);
+    return new RunRange(version, filter, null, TimeRange.ALL, null).withFilter(layout, filter);
   }
 
-  RunRange withFilter(RowLayout layout, Filter filter) {
-    TimeRange newTimes = TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn()));
-    return new RunRange(version, layout.findPartitions(filter), newTimes, commits);
+  RunRange withFilter(RowLayout layout, Filter newFilter) {
+    TimeRange newTimes = TimeRange.of(newFilter, layout.getColumnId(layout.getTimeColumn()));
+    return new RunRange(version, newFilter, layout.findPartitions(newFilter), newTimes, commits);
   }
 
   RunRange withVersion(int newVersion) {
-    return new RunRange(newVersion, partitions, times, commits);
+    return new RunRange(newVersion, filter, partitions, times, commits);
   }
 
   RunRange withCommits(CommitSet newCommits) {
-    return new RunRange(version, partitions, times, newCommits);
+    return new RunRange(version, filter, partitions, times, newCommits);
   }
 }

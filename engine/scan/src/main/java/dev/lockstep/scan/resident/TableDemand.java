@@ -120,6 +120,18 @@ final class TableDemand {
     nextPlanNanos = clock.getNanos();
   }
 
+  /** Other keys are worth a load at once, whatever became of the last one. */
+  synchronized void recordReassignment() {
+    nextPlanNanos = clock.getNanos();
+    nextLoadNanos = nextPlanNanos;
+    planDelayNanos = 0;
+    loadDelayNanos = 0;
+  }
+
+  synchronized boolean isPlanning() {
+    return isPlanning;
+  }
+
   /** Returns the columns that deletes have compared, and those that many view scans read. */
   synchronized Set<Integer> listAddedColumnIds() {
     Multiset<Integer> viewColumnIds = HashMultiset.create();

@@ -7,6 +7,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.scan.Scan;
@@ -65,6 +66,7 @@ final class TableResidency {
   private final AtomicBoolean isFollowing = new AtomicBoolean();
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
   private volatile @Nullable FileCount lastFileCount;
+  private volatile TableShard assignedShard;
   private volatile long loadNanos;
   private volatile boolean isClosed;
   private long tickCount;
@@ -81,6 +83,7 @@ final class TableResidency {
       DoublePredicate evictor,
       Table table) {
     this.evictor = evictor;
+    this.assignedShard = environment.assignments().findShard(table);
     this.environment = environment;
     this.loadPermits = loadPermits;
     this.demand = new TableDemand(environment.clock(), environment.limits().isEager(), table);
@@ -220,6 +223,34 @@ final class TableResidency {
     return rows.getUsedBytes() / (1 + demand.getRecentScanCount());
   }
 
+  /** Drops the keys that the node no longer holds, and starts to load those that it has gained. */
+  void applyAssignment() {
+    TableShard shard = environment.assignments().findShard(demand.getNewestTable());
+    if (!shard.equals(assignedShard)) {
+      assignedShard = shard;
+      demand.recordReassignment();
+    }
+    ResidentTable current = resident.get();
+    if (current == null || shard.equals(current.getRows().getShard())) {
+      return;
+    }
+    if (shard.isEmpty()) {
+      evictRows();
+    } else if (current.containsShard(shard)) {
+      current.restrictShard(shard);
+    } else {
+      requestPlan();
+    }
+  }
+
+  /** Returns whether a load is running, or the resident rows lack keys that the node holds. */
+  boolean isLoading() {
+    ResidentTable current = resident.get();
+    return current == null
+        ? demand.isPlanning()
+        : !current.containsShard(environment.assignments().findShard(demand.getNewestTable()));
+  }
+
   /** Gives up the oldest rows, or else all. */
   void releaseMemory(ScanContext context) {
     ResidentTable current = resident.get();
@@ -232,6 +263,7 @@ final class TableResidency {
   /** One thread at a time calls it, about once a second. */
   void runTick(ScanContext context) {
     demand.recordTick();
+    applyAssignment();
     ResidentTable current = resident.get();
     if (current == null || evictIfFailed(current)) {
       return;
@@ -265,8 +297,7 @@ final class TableResidency {
               context,
               table,
               demand.listSamples(),
-              environment.limits(),
-              environment.store(),
+              environment,
               request -> environment.internalScanner().apply(context, request))
           .createPlan(current, demand.listAddedColumnIds(), demand.getWideColumnIds())
           .ifPresentOrElse(plan -> applyPlan(context, current, plan), this::evictRows);
@@ -283,7 +314,8 @@ final class TableResidency {
     if (current != null && current.getLayout().hasSameRoles(plan.layout())) {
       raiseFloor(current, plan.floor());
       if (current.getLayout().containsColumns(plan.layout().getColumns())
-          && current.getRows().getFloor() <= plan.floor()
+          && current.containsShard(plan.shard())
+          && (current.getRows().getFloor() <= plan.floor() || !hasRoomForFloor(current, plan))
           && !environment.clock().hasElapsed(loadNanos, MAX_AGE)) {
         return;
       }
@@ -298,6 +330,18 @@ final class TableResidency {
         demand.recordLoad(startNanos);
       }
     }
+  }
+
+  /** A load that has to raise its floor again would gain nothing. */
+  private boolean hasRoomForFloor(ResidentTable current, ResidencyPlanner.Plan plan) {
+    double time = (double) plan.recentTime().getTime();
+    double coveredTime = time - (double) current.getRows().getFloor();
+    if (plan.shard().isWhole() || plan.floor() == ResidentRows.NO_FLOOR || coveredTime <= 0) {
+      return true;
+    }
+    double requiredBytes = current.getUsedBytes() * (time - (double) plan.floor()) / coveredTime;
+    return environment.usedBytes().get() + requiredBytes
+        <= MAX_LOADED_NODE_FRACTION * environment.limits().capacityBytes();
   }
 
   /** Only a load lowers the floor, so it rises no further than all recent plans allow. */
@@ -315,12 +359,13 @@ final class TableResidency {
     Table table = demand.getNewestTable();
     RowLayout layout = plan.layout();
     checkState(table.getSchema().equals(layout.getSchema()), "the schema has changed");
+    long floor = plan.getLoadedFloor();
     ResidentRows rows =
-        new ResidentRows(layout, new NativeMemory(environment.usedBytes()), plan.floor());
+        new ResidentRows(layout, new NativeMemory(environment.usedBytes()), floor, plan.shard());
     ResidentTable loaded =
         new ResidentTable(environment.store(), rows, plan.recentTime(), table.getContentVersion());
-    Filter filter =
-        plan.floor() == ResidentRows.NO_FLOOR ? Filter.all() : layout.selectTimesFrom(plan.floor());
+    Filter times = floor == ResidentRows.NO_FLOOR ? Filter.all() : layout.selectTimesFrom(floor);
+    Filter filter = Filter.and(List.of(plan.shard().toFilter(), times));
     ResidentTable unused = loaded;
     try (Scan scan =
         environment
@@ -331,8 +376,8 @@ final class TableResidency {
       catchUpLoad(context, loaded);
       loadNanos = environment.clock().getNanos();
       floorPeriodNanos = loadNanos;
-      currentPeriodFloor = plan.floor();
-      previousPeriodFloor = plan.floor();
+      currentPeriodFloor = floor;
+      previousPeriodFloor = floor;
       unused = resident.getAndSet(loaded);
     } finally {
       if (unused != null) {

@@ -159,13 +159,12 @@ final class CommitFollower {
       if (table.getManifestRef().pack().sequence() > base.view().getPackSequence()
           || table.getContentVersion() > base.view().getTable().getContentVersion()) {
         TableView view = watch.openView(index, table);
-        updates.add(
-            new Update(
-                name,
-                watch,
-                view,
-                snapshot.getVersion(),
-                view.listEntriesAfter(base.view(), base.version())));
+        List<ScanEntry> newEntries = view.listEntriesAfter(base.view(), base.version());
+        if (watch.isDivided()) {
+          // A shard gets its own slices of the commits, and never reads the others.
+          newEntries = newEntries.stream().filter(entry -> !entry.getEntry().isBacklog()).toList();
+        }
+        updates.add(new Update(name, watch, view, snapshot.getVersion(), newEntries));
       }
     }
     return updates;
@@ -179,7 +178,7 @@ final class CommitFollower {
       List<FileRange> ranges = new ArrayList<>();
       long rowCount = 0;
       for (ScanEntry entry : Iterables.filter(update.newEntries(), ScanEntry::hasFile)) {
-        if (!store.containsWholeFile(entry.getFile().location())) {
+        if (!store.containsWholeFile(entry.getFile().location()) && !update.watch().isDivided()) {
           ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
         }
         rowCount += entry.getRowCount();

@@ -11,6 +11,8 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.ShardAssignment;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -25,6 +27,7 @@ import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
+import dev.lockstep.scan.resident.LocalShards;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.CachedPartials;
@@ -39,7 +42,9 @@ import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,12 +57,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.LoggerFactory;
 
 /** The scanner of one node, with its memory and disk caches. Thread-safe. */
-public final class ScanService implements TableScanner, AutoCloseable {
+public final class ScanService implements TableScanner, ShardCache, AutoCloseable {
   public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
   private static final int MAX_EAGER_FILES_PER_SCAN = 16;
 
@@ -74,6 +80,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
   private final CachedPartials cachedPartials;
   private final ResidentTables residentTables;
   private final FragmentScans fragmentScans;
+  private final LocalShards localShards = new LocalShards();
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
@@ -102,6 +109,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
     this.residentTables =
         new ResidentTables(
             residentLimits,
+            localShards,
             store,
             clock,
             this::createBackgroundContext,
@@ -174,6 +182,9 @@ public final class ScanService implements TableScanner, AutoCloseable {
   /** Scans the files of a committed table, and prepares its next files for similar scans. */
   private LiveRowScan openWatchedScan(ScanContext context, ScanRequest request) {
     Table table = request.table();
+    if (!localShards.findShard(table).coversFilter(request.filter())) {
+      return new LiveRowScan(context, openReservedView(context, table), request);
+    }
     TableWatch watch = watchTable(table);
     watch.recordScan(request);
     TableView view = watch.openView(index, table);
@@ -252,7 +263,7 @@ public final class ScanService implements TableScanner, AutoCloseable {
             .getWatches();
     TableWatch watch = watches.get(table.getName());
     if (watch == null || watch.getTableId() != table.getId()) {
-      watch = new TableWatch(clock, watchedPredicates, index.openView(table));
+      watch = new TableWatch(clock, localShards, watchedPredicates, index.openView(table));
       watches.put(table.getName(), watch);
       watch.recordPredicateBytes();
     }
@@ -391,6 +402,28 @@ public final class ScanService implements TableScanner, AutoCloseable {
 
   private Optional<CommitFollower> findFollower(String dataset) {
     return Optional.ofNullable(followers.get(Identifiers.normalize(dataset)));
+  }
+
+  @Override
+  public void setShardFinder(Function<String, @Nullable ShardAssignment> finder) {
+    localShards.setFinder(finder);
+  }
+
+  @Override
+  public boolean applyShardAssignment(String dataset) {
+    return residentTables.applyAssignment(dataset);
+  }
+
+  @Override
+  public Map<TableName, TableShard> listScannedShards(String dataset) {
+    List<Table> tables = new ArrayList<>(residentTables.listScannedTables(dataset));
+    findFollower(dataset)
+        .ifPresent(
+            follower ->
+                follower.getWatches().values().forEach(watch -> tables.add(watch.getTable())));
+    Map<TableName, TableShard> shards = new HashMap<>();
+    tables.forEach(table -> shards.put(table.getName(), localShards.findShard(table)));
+    return shards;
   }
 
   public OptionalInt findLookupColumn(long tableId) {

@@ -91,7 +91,7 @@ final class TablePreparer {
   /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */
   private void prepareEntries(List<ScanEntry> entries) {
     decodeEntries(entries);
-    if (view.mayHaveDeletedRows()) {
+    if (view.mayHaveDeletedRows() && !watch.isDivided()) {
       DeletionVectors deletions = new DeletionVectors(context, view);
       view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
       deletions.releaseMemory();
@@ -140,6 +140,7 @@ final class TablePreparer {
     long byteCount =
         view.getRowCount() * watch.listUsedColumns(view.getSchema()).size() * TYPICAL_VALUE_BYTES;
     if (byteCount > 0
+        && !watch.isDivided()
         && byteCount <= (budget.getCapacityBytes() - budget.getUsedBytes()) / SMALL_TABLE_DIVISOR) {
       List<ScanEntry> entries = view.listDataEntries();
       store.loadRanges(
@@ -165,9 +166,11 @@ final class TablePreparer {
     Map<TableSchema, List<FileHandle>> partialsBySchema = new HashMap<>();
     List<FileRange> ranges = new ArrayList<>();
     List<FileHandle> decodedFiles = new ArrayList<>();
+    boolean isDivided = watch.isDivided();
     for (FileHandle file : files) {
-      // A new deletion vector is no reason to read a file that no scan has.
-      if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
+      // A new deletion vector is no reason to read a file that no scan has, and most rows of a
+      // merged file belong to other shards.
+      if (!isDivided && (!file.getFile().hasDeletionVector() || file.peekSegments() != null)) {
         ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
         decodedFiles.add(file);
       }

@@ -9,6 +9,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.resident.LocalShards;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
@@ -54,6 +55,7 @@ final class TableWatch {
   final AtomicBoolean hasNewColumns = new AtomicBoolean();
 
   private final MonotonicClock clock;
+  private final LocalShards localShards;
   private final WatchedPredicates predicates;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
@@ -64,7 +66,9 @@ final class TableWatch {
   private volatile TableView latest;
   private volatile Prepared prepared;
 
-  TableWatch(MonotonicClock clock, WatchedPredicates predicates, TableView view) {
+  TableWatch(
+      MonotonicClock clock, LocalShards localShards, WatchedPredicates predicates, TableView view) {
+    this.localShards = localShards;
     this.predicates = predicates;
     this.clock = clock;
     this.lastUseNanos = clock.getNanos();
@@ -75,6 +79,15 @@ final class TableWatch {
 
   long getTableId() {
     return latest.getTable().getId();
+  }
+
+  Table getTable() {
+    return latest.getTable();
+  }
+
+  /** Returns whether the node holds only some keys of the table. */
+  boolean isDivided() {
+    return !localShards.findShard(getTable()).isWhole();
   }
 
   boolean isIdle() {

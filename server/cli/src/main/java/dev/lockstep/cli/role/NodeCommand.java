@@ -174,6 +174,13 @@ public final class NodeCommand implements Callable<Integer> {
   private long fragmentRowsPerCore = QueryConfig.FRAGMENT_ROWS_PER_CORE;
 
   @Option(
+      names = "--shard-size",
+      converter = ByteSizeConverter.class,
+      description =
+          "The recent rows of a dataset, as resident memory, above which it is divided among query nodes. Default: half of the memory for resident tables.")
+  private long shardBytes = NodeConfig.Tuning.DEFAULT_SHARD_BYTES;
+
+  @Option(
       names = "--disable",
       split = ",",
       description = "Optimizations to turn off, to measure them: ${COMPLETION-CANDIDATES}.")
@@ -247,7 +254,11 @@ public final class NodeCommand implements Callable<Integer> {
         importPrefixes,
         new NodeConfig.Resources(cacheBytes, memoryCacheBytes, queryMemoryBytes, queryThreadCount),
         new NodeConfig.Tuning(
-            disabledOptimizations, slowQueryThreshold, compactedFileBytes, fragmentRowsPerCore),
+            disabledOptimizations,
+            slowQueryThreshold,
+            compactedFileBytes,
+            fragmentRowsPerCore,
+            shardBytes),
         confirmedTime,
         zone);
   }

@@ -47,6 +47,7 @@ public final class FeedFollower {
   private final MonotonicClock clock;
   private final FeedReceiver receiver;
   private final LongAdder directBarrierCount = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
 
   /** Creates a follower. {@code sequencerAddress} must not block. */
   public FeedFollower(
@@ -74,6 +75,7 @@ public final class FeedFollower {
         FeedMethods.PUSH_NODES,
         queue,
         message -> {
+          receivedBytes.add(message.getSerializedSize());
           receiver.applyUpdates(parsePointer(message), parseUpdates(message));
           return Empty.getDefaultInstance();
         });
@@ -81,6 +83,7 @@ public final class FeedFollower {
         FeedMethods.PUSH_HEAD,
         queue,
         message -> {
+          receivedBytes.add(message.getSerializedSize());
           RootPointer pointer = parsePointer(message);
           List<DatasetUpdate> updates = parseUpdates(message);
           receiver.applyPublication(pointer, updates);
@@ -125,6 +128,11 @@ public final class FeedFollower {
 
   public FeedReceiver getReceiver() {
     return receiver;
+  }
+
+  /** Returns the size of all pushes of metadata that have arrived. */
+  public long getReceivedBytes() {
+    return receivedBytes.sum();
   }
 
   /** Returns how often this node read the catalog itself instead of through the sequencer. */

@@ -20,15 +20,20 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.edit.EmbeddedFile;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.shard.KeyRanges;
+import dev.lockstep.format.shard.ShardAssignment;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +60,13 @@ public final class FilePusher {
 
   private record Recipient(String memberName, TableName table, boolean areOutputs) {}
 
+  private record OfferedFile(TableName table, FileLocation location, Bounds bounds) {}
+
+  private record Push(PushedFile file, Bounds bounds) {}
+
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
+  private final ShardSubscriptions subscriptions;
   private final Cache<Recipient, Boolean> declines;
 
   public FilePusher(Supplier<ClusterView> view, Pusher pusher, MonotonicClock clock) {
@@ -66,6 +76,7 @@ public final class FilePusher {
             .ticker(clock::getNanos)
             .expireAfterWrite(DECLINE_DURATION)
             .build();
+    this.subscriptions = new ShardSubscriptions(clock);
     this.view = view;
     this.pusher = pusher;
   }
@@ -104,11 +115,14 @@ public final class FilePusher {
 
   /** Pushes the files of a commit for which {@code contents} returns bytes, without blocking. */
   void pushCommit(ChangeSet changeSet, Function<FileLocation, @Nullable ByteString> contents) {
-    Multimap<TableName, FileLocation> files = ArrayListMultimap.create();
+    List<OfferedFile> files = new ArrayList<>();
     for (Change.WriteRows write : changeSet.listWrites()) {
       write.contents().stream()
           .flatMap(content -> content.findFile().stream())
-          .forEach(file -> files.put(write.target().name(), file.location()));
+          .forEach(
+              file ->
+                  files.add(
+                      new OfferedFile(write.target().name(), file.location(), file.bounds())));
     }
     pushFiles(files, contents, /* areOutputs= */ false);
   }
@@ -122,68 +136,95 @@ public final class FilePusher {
   public void pushOutputs(
       Multimap<TableName, FileLocation> files,
       Function<FileLocation, @Nullable ByteString> contents) {
-    pushFiles(files, contents, /* areOutputs= */ true);
+    Bounds unknown = new Bounds(Map.of());
+    pushFiles(
+        files.entries().stream()
+            .map(file -> new OfferedFile(file.getKey(), file.getValue(), unknown))
+            .toList(),
+        contents,
+        /* areOutputs= */ true);
   }
 
   private void pushFiles(
-      Multimap<TableName, FileLocation> files,
+      List<OfferedFile> files,
       Function<FileLocation, @Nullable ByteString> contents,
       boolean areOutputs) {
     long maxBytes = areOutputs ? MAX_OUTPUT_BYTES : DataPack.MAX_PUSHED_FILE_BYTES;
-    ListMultimap<String, PushedFile> filesByDataset = ArrayListMultimap.create();
+    ListMultimap<String, Push> filesByDataset = ArrayListMultimap.create();
     files.forEach(
-        (table, location) -> {
+        file -> {
+          TableName table = file.table;
+          FileLocation location = file.location;
           ByteString content = location.length() <= maxBytes ? contents.apply(location) : null;
           if (content != null) {
             filesByDataset.put(
                 table.dataset(),
-                PushedFile.newBuilder()
-                    .setTable(table.name())
-                    .setObjectKey(location.objectKey())
-                    .setOffset(location.offset())
-                    .setChecksum(location.checksum())
-                    .setContent(content)
-                    .build());
+                new Push(
+                    PushedFile.newBuilder()
+                        .setTable(table.name())
+                        .setObjectKey(location.objectKey())
+                        .setOffset(location.offset())
+                        .setChecksum(location.checksum())
+                        .setContent(content)
+                        .build(),
+                    file.bounds));
           }
         });
     for (String dataset : filesByDataset.keySet()) {
-      for (Member follower : view.get().getFollowers(dataset)) {
-        pushToFollower(follower, dataset, filesByDataset.get(dataset), areOutputs);
+      ClusterView currentView = view.get();
+      for (Member follower : currentView.getFollowers(dataset)) {
+        KeyRanges keys =
+            currentView
+                .findAssignment(dataset, follower)
+                .map(ShardAssignment::keys)
+                .orElse(KeyRanges.NONE);
+        pushToFollower(follower, dataset, keys, filesByDataset.get(dataset), areOutputs);
       }
     }
   }
 
   void pushEmbeddedFiles(List<EmbeddedFile> files) {
-    Multimap<TableName, FileLocation> locations = ArrayListMultimap.create();
+    List<OfferedFile> offered = new ArrayList<>();
     Map<FileLocation, ByteString> contents = new HashMap<>();
     for (EmbeddedFile file : files) {
-      locations.put(file.table(), file.location());
+      offered.add(new OfferedFile(file.table(), file.location(), file.bounds()));
       contents.put(file.location(), file.content());
     }
-    pushFiles(locations, contents::get, /* areOutputs= */ false);
+    pushFiles(offered, contents::get, /* areOutputs= */ false);
   }
 
+  /** {@code keys} are those that {@code follower} holds if it owns a shard, and otherwise none. */
   private void pushToFollower(
-      Member follower, String dataset, List<PushedFile> files, boolean areOutputs) {
+      Member follower, String dataset, KeyRanges keys, List<Push> files, boolean areOutputs) {
+    boolean ownsShard = !keys.ranges().isEmpty();
+    BiPredicate<String, Bounds> isSubscribed =
+        ownsShard ? subscriptions.createFileFilter(follower, dataset, keys) : (_, _) -> true;
     Function<String, Recipient> toRecipient =
         table -> new Recipient(follower.name(), new TableName(dataset, table), areOutputs);
     PushFilesRequest.Builder request =
         PushFilesRequest.newBuilder().setDataset(dataset).setAreOutputs(areOutputs);
-    for (PushedFile file : files) {
-      if (declines.getIfPresent(toRecipient.apply(file.getTable())) == null) {
-        request.addFiles(file);
+    for (Push push : files) {
+      String table = push.file.getTable();
+      if (isSubscribed.test(table, push.bounds)
+          && declines.getIfPresent(toRecipient.apply(table)) == null) {
+        request.addFiles(push.file);
       }
     }
-    if (request.getFilesCount() > 0) {
+    if (request.getFilesCount() > 0
+        || (ownsShard && subscriptions.isRefreshDue(follower, dataset))) {
       var _ =
           pusher
               .pushMessage(follower, FeedMethods.PUSH_FILES, request.build())
               .thenAccept(
-                  response ->
-                      response
-                          .orElse(PushFilesResponse.getDefaultInstance())
-                          .getDeclinedTablesList()
-                          .forEach(table -> declines.put(toRecipient.apply(table), true)));
+                  response -> {
+                    response
+                        .orElse(PushFilesResponse.getDefaultInstance())
+                        .getDeclinedTablesList()
+                        .forEach(table -> declines.put(toRecipient.apply(table), true));
+                    if (ownsShard && response.isPresent()) {
+                      subscriptions.recordResponse(follower, dataset, response.get());
+                    }
+                  });
     }
   }
 }

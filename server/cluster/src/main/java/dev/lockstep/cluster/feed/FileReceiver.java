@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.lockstep.cluster.proto.PushFilesRequest;
 import dev.lockstep.cluster.proto.PushFilesResponse;
 import dev.lockstep.cluster.proto.PushedFile;
+import dev.lockstep.cluster.proto.SubscriptionMessage;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.schema.TableName;
@@ -13,7 +14,10 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Serves the calls of other nodes' {@link FilePusher}. Thread-safe. */
@@ -30,6 +34,8 @@ public final class FileReceiver {
   private final BiConsumer<FileLocation, byte[]> cache;
   private final Predicate<TableName> isUsed;
   private final Predicate<TableName> ignoresOutputs;
+  private final Function<String, Optional<SubscriptionMessage>> subscriptions;
+  private final LongAdder receivedBytes = new LongAdder();
   private final MonotonicClock clock;
   private final Cache<TableName, Long> acceptedAtNanos =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(ACCEPTANCE_PERIOD).build();
@@ -40,12 +46,15 @@ public final class FileReceiver {
    * @param cache must verify the checksums
    * @param isUsed accepts the tables that this node queries or compacts
    * @param ignoresOutputs accepts those of which it reads only the files of users' commits
+   * @param subscriptions returns the files that this node needs of a dataset, if that is sharded
    */
   public FileReceiver(
       BiConsumer<FileLocation, byte[]> cache,
       Predicate<TableName> isUsed,
       Predicate<TableName> ignoresOutputs,
+      Function<String, Optional<SubscriptionMessage>> subscriptions,
       MonotonicClock clock) {
+    this.subscriptions = subscriptions;
     this.ignoresOutputs = ignoresOutputs;
     this.cache = cache;
     this.isUsed = isUsed;
@@ -71,7 +80,13 @@ public final class FileReceiver {
         });
   }
 
+  /** Returns the size of all pushes of files that have arrived. */
+  public long getReceivedBytes() {
+    return receivedBytes.sum();
+  }
+
   private PushFilesResponse receiveFiles(PushFilesRequest request) {
+    receivedBytes.add(request.getSerializedSize());
     PushFilesResponse.Builder response = PushFilesResponse.newBuilder();
     for (PushedFile file : request.getFilesList()) {
       TableName table = new TableName(request.getDataset(), file.getTable());
@@ -85,6 +100,7 @@ public final class FileReceiver {
             content);
       }
     }
+    subscriptions.apply(request.getDataset()).ifPresent(response::setSubscription);
     return response.build();
   }
 

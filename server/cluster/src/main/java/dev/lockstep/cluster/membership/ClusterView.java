@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import dev.lockstep.cluster.proto.ClusterViewMessage;
 import dev.lockstep.cluster.proto.MemberMessage;
 import dev.lockstep.cluster.proto.RouteMessage;
+import dev.lockstep.format.shard.ShardAssignment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,6 +77,9 @@ public final class ClusterView {
   private final LoadingCache<String, List<Member>> maintainerRankings;
   private final Map<String, Integer> compactorCounts;
   private final List<Member> relays;
+  private final ShardLayout shardLayout;
+  private final Map<Map.Entry<String, Member>, ShardAssignment> assignments =
+      new ConcurrentHashMap<>();
 
   /** Creates a view in which datasets without one of the {@code routes} use rendezvous hashing. */
   public ClusterView(
@@ -98,7 +103,15 @@ public final class ClusterView {
       List<DatasetJoin> joins,
       Map<String, Integer> compactorCounts,
       String coordinatorAddress) {
-    this(members, standbyMembers, Set.of(), routes, joins, compactorCounts, coordinatorAddress);
+    this(
+        members,
+        standbyMembers,
+        Set.of(),
+        routes,
+        joins,
+        compactorCounts,
+        ShardLayout.NONE,
+        coordinatorAddress);
   }
 
   ClusterView(
@@ -108,7 +121,9 @@ public final class ClusterView {
       Map<String, List<Member>> routes,
       List<DatasetJoin> joins,
       Map<String, Integer> compactorCounts,
+      ShardLayout shardLayout,
       String coordinatorAddress) {
+    this.shardLayout = shardLayout;
     this.impairedMembers = Set.copyOf(impairedMembers);
     this.compactorCounts = ImmutableSortedMap.copyOf(compactorCounts);
     this.joinsByJoinedDataset = Multimaps.index(joins, DatasetJoin::joinedDataset);
@@ -214,6 +229,32 @@ public final class ClusterView {
       }
     }
     return followers;
+  }
+
+  /** Returns the shards of {@code dataset}, unless each of its owners holds all of it. */
+  public Optional<DatasetShards> findShards(String dataset) {
+    return Optional.ofNullable(shardLayout.datasets().get(Ascii.toLowerCase(dataset)))
+        .filter(shards -> !shards.shards().isEmpty());
+  }
+
+  /** Returns the lower-case datasets that have a shard key, some of them still without shards. */
+  public Map<String, DatasetShards> getShardsByDataset() {
+    return shardLayout.datasets();
+  }
+
+  /** Returns the resident memory of a typical shard, or 0 if no dataset can be sharded. */
+  public long getShardBytes() {
+    return shardLayout.shardBytes();
+  }
+
+  /** Returns the keys that {@code member} holds of {@code dataset}, if that is sharded. */
+  public Optional<ShardAssignment> findAssignment(String dataset, Member member) {
+    return findShards(dataset)
+        .map(
+            shards ->
+                assignments.computeIfAbsent(
+                    Map.entry(Ascii.toLowerCase(dataset), member),
+                    _ -> shards.createAssignment(member)));
   }
 
   /** Returns the nodes that can forward the sequencer's feed; if possible, no query nodes. */
@@ -355,6 +396,11 @@ public final class ClusterView {
           routes,
           message.getJoinsList().stream().map(DatasetJoin::fromMessage).toList(),
           message.getCompactorCountsByDatasetMap(),
+          new ShardLayout(
+              message.getShardBytes(),
+              Maps.transformValues(
+                  message.getShardsByDatasetMap(),
+                  shards -> DatasetShards.fromMessage(shards, members::get))),
           message.getCoordinatorAddress());
     } catch (IOException e) {
       throw new UncheckedIOException("the cluster view is malformed", e);
@@ -383,6 +429,12 @@ public final class ClusterView {
                             .map(owner -> requireNonNull(indexes.get(owner)))
                             .toList())));
     getJoins().forEach(join -> message.addJoins(join.toMessage()));
+    message.setShardBytes(shardLayout.shardBytes());
+    getShardsByDataset()
+        .forEach(
+            (dataset, shards) ->
+                message.putShardsByDataset(
+                    dataset, shards.toMessage(owner -> requireNonNull(indexes.get(owner)))));
     ByteString.Output bytes = ByteString.newOutput();
     try (OutputStream output = new GZIPOutputStream(bytes)) {
       message.build().writeTo(output);

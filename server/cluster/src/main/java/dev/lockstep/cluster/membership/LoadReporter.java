@@ -52,8 +52,8 @@ final class LoadReporter {
   }
 
   /** Removes and returns the unreported load, if a report is due. */
-  Optional<LoadReportMessage> pollReport(int memberCount) {
-    if (!isReportDue(memberCount)) {
+  Optional<LoadReportMessage> pollReport(int memberCount, boolean hasOtherNews) {
+    if (!isReportDue(memberCount, hasOtherNews)) {
       return Optional.empty();
     }
     lastReportNanos = clock.getNanos();
@@ -71,9 +71,10 @@ final class LoadReporter {
     return Optional.of(report.build());
   }
 
-  private boolean isReportDue(int memberCount) {
+  private boolean isReportDue(int memberCount, boolean hasOtherNews) {
     return clock.hasElapsed(lastReportNanos, MIN_INTERVAL)
-        && (!unreportedRefusals.isEmpty()
+        && (hasOtherNews
+            || !unreportedRefusals.isEmpty()
             || unreportedMicros.sum() >= SIGNIFICANT_BUSY_MICROS
             || (!unreportedMicros.isEmpty()
                 && clock.hasElapsed(

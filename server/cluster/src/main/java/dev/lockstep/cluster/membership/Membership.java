@@ -71,6 +71,8 @@ public final class Membership implements AutoCloseable {
   private final CompactorPlanner compactors;
   private final LinkKeeper links;
   private final LoadReporter loadReporter;
+  private final ShardReporter shardReporter;
+  private final ShardPlanner shardPlanner;
   private final AtomicBoolean needsRegistration = new AtomicBoolean(true);
   private final AtomicBoolean hasViewChanged = new AtomicBoolean(true);
   private final List<Catalog.Subscription> subscriptions;
@@ -101,6 +103,8 @@ public final class Membership implements AutoCloseable {
     this.compactors = new CompactorPlanner(clock);
     this.links = new LinkKeeper(rpcClient::keepConnected);
     this.loadReporter = new LoadReporter(clock);
+    this.shardReporter = new ShardReporter(self.name());
+    this.shardPlanner = new ShardPlanner(clock);
     this.lastViewCheckNanos = clock.getNanos();
     this.lastRegistrationCheckNanos = clock.getNanos();
     this.subscriptions =
@@ -238,6 +242,10 @@ public final class Membership implements AutoCloseable {
     compactors.addBytes(dataset, byteCount);
   }
 
+  public ShardReporter getShardReporter() {
+    return shardReporter;
+  }
+
   public Member getSelf() {
     return self;
   }
@@ -305,7 +313,8 @@ public final class Membership implements AutoCloseable {
       runIfRequested(needsRegistration, this::registerSelf);
       if (isCoordinator) {
         if (publisher == null) {
-          publisher = new ViewPublisher(catalog, self.rpcAddress(), loads, compactors, clock);
+          publisher =
+              new ViewPublisher(catalog, self.rpcAddress(), loads, compactors, shardPlanner, clock);
         }
         publisher.publishIfDue();
       } else {
@@ -350,6 +359,7 @@ public final class Membership implements AutoCloseable {
     ByteString value =
         self.toMessage(isStandby).toBuilder()
             .setImpaired(isImpaired)
+            .setShardBytes(shardReporter.getShardBytes())
             .setFormatVersion(FormatVersion.CURRENT)
             .setSupportedFeatures(FeatureSet.SUPPORTED.bits())
             .build()
@@ -391,7 +401,8 @@ public final class Membership implements AutoCloseable {
       // A lost report only delays rebalancing.
       var _ =
           loadReporter
-              .pollReport(view.getMembers().size())
+              .pollReport(view.getMembers().size(), shardReporter.hasNews(view))
+              .map(report -> report.toBuilder().setShards(shardReporter.pollReport()).build())
               .map(
                   report ->
                       rpcClient.startCall(coordinatorAddress, REPORT_LOAD, report, CALL_TIMEOUT));
@@ -403,6 +414,7 @@ public final class Membership implements AutoCloseable {
         .getBusyMicrosByDatasetMap()
         .forEach((dataset, micros) -> loads.addBusyTime(dataset, Duration.ofNanos(micros * 1000)));
     report.getRefusalCountsByDatasetMap().forEach(loads::addRefusals);
+    shardPlanner.addReport(report);
     report.getJoinsList().forEach(join -> loads.addJoin(DatasetJoin.fromMessage(join)));
     return Empty.getDefaultInstance();
   }

@@ -49,9 +49,17 @@ final class RoutePlanner {
    *
    * @param refusals the refused parts of {@code queries}, whose owners no bound on growth delays
    * @param writes what each owner spends on commits
+   * @param reserved by member, what the shards of other datasets take
    */
   record Loads(
-      Map<String, Double> queries, Map<String, Double> refusals, Map<String, Double> writes) {}
+      Map<String, Double> queries,
+      Map<String, Double> refusals,
+      Map<String, Double> writes,
+      Map<Member, Double> reserved) {
+    Loads(Map<String, Double> queries, Map<String, Double> refusals, Map<String, Double> writes) {
+      this(queries, refusals, writes, Map.of());
+    }
+  }
 
   /**
    * {@code share} is the load of each of {@code ownerCount} owners, of about {@code coreCount}
@@ -112,6 +120,7 @@ final class RoutePlanner {
     }
     double totalLoad = loads.queries().values().stream().mapToDouble(Double::doubleValue).sum();
     RoutePlanner planner = new RoutePlanner(queryMembers, totalLoad, growthFactor);
+    planner.loadsByMember.replaceAll((member, _) -> loads.reserved().getOrDefault(member, 0.0));
     List<Route> busiestFirst = new ArrayList<>();
     loads.queries().entrySet().stream()
         .sorted(

@@ -51,6 +51,7 @@ final class ViewPublisher implements AutoCloseable {
   private final String address;
   private final LoadEstimator loads;
   private final CompactorPlanner compactors;
+  private final ShardPlanner shards;
   private final MonotonicClock clock;
   private final AtomicBoolean haveMembersChanged = new AtomicBoolean(true);
   private final Catalog.Subscription subscription;
@@ -59,6 +60,7 @@ final class ViewPublisher implements AutoCloseable {
   private List<Member> members = List.of();
   private Set<Member> standbyMembers = Set.of();
   private Set<Member> impairedMembers = Set.of();
+  private Map<Member, Long> shardBytesByMember = Map.of();
   private Set<String> oftenWrittenDatasets = Set.of();
   private long lastPublishNanos;
   private long lastGrowthNanos;
@@ -68,7 +70,9 @@ final class ViewPublisher implements AutoCloseable {
       String address,
       LoadEstimator loads,
       CompactorPlanner compactors,
+      ShardPlanner shards,
       MonotonicClock clock) {
+    this.shards = shards;
     this.catalog = catalog;
     this.address = address;
     this.loads = loads;
@@ -110,6 +114,10 @@ final class ViewPublisher implements AutoCloseable {
             RoutePlanner.admitStandbyMembers(
                 members, ClusterView.parseMembers(messages, MemberMessage::getStandby));
         impairedMembers = ClusterView.parseMembers(messages, MemberMessage::getImpaired);
+        shardBytesByMember =
+            messages.stream()
+                .filter(message -> message.getShardBytes() > 0)
+                .collect(Collectors.toMap(Member::fromMessage, MemberMessage::getShardBytes));
       } catch (RuntimeException e) {
         haveMembersChanged.set(true);
         throw e;
@@ -123,7 +131,22 @@ final class ViewPublisher implements AutoCloseable {
       compactorCounts = previous.getCompactorCounts();
       previous.getJoins().forEach(loads::addJoin);
     }
-    ByteString value = encodeView(planRoutes(previous), loads.getJoins(), compactorCounts);
+    ShardPlanner.Plan shardPlan =
+        shards.planShards(
+            Maps.filterKeys(
+                shardBytesByMember,
+                member -> member.duties().contains(Duty.QUERY) && !standbyMembers.contains(member)),
+            loads.getLoads(),
+            previous,
+            clock.hasElapsed(startNanos, WARM_UP_DURATION));
+    Map<String, List<Member>> shardedRoutes =
+        Maps.filterValues(
+            Maps.transformValues(shardPlan.layout().datasets(), DatasetShards::listHolders),
+            holders -> !holders.isEmpty());
+    Map<String, List<Member>> routes =
+        new HashMap<>(planRoutes(previous, shardedRoutes.keySet(), shardPlan.memberLoads()));
+    routes.putAll(shardedRoutes);
+    ByteString value = encodeView(routes, loads.getJoins(), compactorCounts, shardPlan.layout());
     // A rejected or lost write is repaired by the next rebalance.
     if (entry.isEmpty()) {
       catalog.transact(new Operation.Create(Membership.VIEW_PATH, value));
@@ -154,13 +177,26 @@ final class ViewPublisher implements AutoCloseable {
   private ByteString encodeView(
       Map<String, List<Member>> routes,
       List<DatasetJoin> joins,
-      Map<String, Integer> compactorCounts) {
+      Map<String, Integer> compactorCounts,
+      ShardLayout shardLayout) {
     ByteString value =
         new ClusterView(
-                members, standbyMembers, impairedMembers, routes, joins, compactorCounts, address)
+                members,
+                standbyMembers,
+                impairedMembers,
+                routes,
+                joins,
+                compactorCounts,
+                shardLayout,
+                address)
             .toBytes();
-    if (value.size() <= MAX_VIEW_BYTES || (routes.isEmpty() && joins.isEmpty())) {
+    if (value.size() <= MAX_VIEW_BYTES) {
       return value;
+    }
+    if (routes.isEmpty() && joins.isEmpty()) {
+      return shardLayout.equals(ShardLayout.NONE)
+          ? value
+          : encodeView(routes, joins, compactorCounts, ShardLayout.NONE);
     }
     Map<String, Double> currentLoads = loads.getLoads();
     Map<String, List<Member>> busiestRoutes =
@@ -171,12 +207,14 @@ final class ViewPublisher implements AutoCloseable {
             .limit(routes.size() / 2)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     return joins.isEmpty()
-        ? encodeView(busiestRoutes, joins, compactorCounts)
-        : encodeView(routes, joins.subList(0, joins.size() / 2), compactorCounts);
+        ? encodeView(busiestRoutes, joins, compactorCounts, shardLayout)
+        : encodeView(routes, joins.subList(0, joins.size() / 2), compactorCounts, shardLayout);
   }
 
-  private Map<String, List<Member>> planRoutes(ClusterView previous) {
-    Map<String, Double> currentLoads = loads.getLoads();
+  private Map<String, List<Member>> planRoutes(
+      ClusterView previous, Set<String> shardedDatasets, Map<Member, Double> shardLoads) {
+    Map<String, Double> currentLoads =
+        Maps.filterKeys(loads.getLoads(), dataset -> !shardedDatasets.contains(dataset));
     if (clock.hasElapsed(startNanos, WARM_UP_DURATION)) {
       boolean allowsGrowth = clock.hasElapsed(lastGrowthNanos, GROWTH_INTERVAL);
       if (allowsGrowth) {
@@ -185,7 +223,8 @@ final class ViewPublisher implements AutoCloseable {
       return RoutePlanner.planRoutes(
           members,
           standbyMembers,
-          new RoutePlanner.Loads(currentLoads, loads.getRefusedLoads(), compactors.getWriteLoads()),
+          new RoutePlanner.Loads(
+              currentLoads, loads.getRefusedLoads(), compactors.getWriteLoads(), shardLoads),
           previous,
           allowsGrowth ? GROWTH_FACTOR : 1);
     }

@@ -101,7 +101,11 @@ class BusyFollowerTest {
   void deliversFilesWithoutCarrier() throws InterruptedException {
     CompletableFuture<FileLocation> receivedFile = new CompletableFuture<>();
     new FileReceiver(
-            (location, _) -> receivedFile.complete(location), _ -> true, _ -> false, () -> 0)
+            (location, _) -> receivedFile.complete(location),
+            _ -> true,
+            _ -> false,
+            _ -> Optional.empty(),
+            () -> 0)
         .register(server, (_, _) -> {});
     FileLocation file = new FileLocation("data/events", 0, 10, 0, null);
 

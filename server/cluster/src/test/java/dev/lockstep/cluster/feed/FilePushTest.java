@@ -72,6 +72,7 @@ class FilePushTest {
             (location, _) -> receiveName(location.objectKey()),
             usedTables::contains,
             residentTables::contains,
+            _ -> Optional.empty(),
             nanos::get)
         .register(
             server,

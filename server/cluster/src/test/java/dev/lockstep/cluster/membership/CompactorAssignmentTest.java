@@ -114,7 +114,12 @@ class CompactorAssignmentTest {
     nowNanos.addAndGet(Duration.ofHours(1).toNanos());
     publisher =
         new ViewPublisher(
-            catalog, "coordinator", new LoadEstimator(nowNanos::get), planner, nowNanos::get);
+            catalog,
+            "coordinator",
+            new LoadEstimator(nowNanos::get),
+            planner,
+            new ShardPlanner(nowNanos::get),
+            nowNanos::get);
   }
 
   private ClusterView runSeconds(int secondCount, int entriesPerSecond) {

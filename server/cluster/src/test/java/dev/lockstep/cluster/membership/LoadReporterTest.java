@@ -25,7 +25,7 @@ class LoadReporterTest {
         reporter.recordRefusal("sales");
       }
       nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
-      reporter.pollReport(memberCount).ifPresent(reports::add);
+      reporter.pollReport(memberCount, /* hasOtherNews= */ false).ifPresent(reports::add);
     }
 
     assertThat(reports).hasSize(expectedReportCount);

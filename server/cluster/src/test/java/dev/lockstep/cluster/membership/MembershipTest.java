@@ -143,7 +143,12 @@ class MembershipTest {
 
     try (ViewPublisher publisher =
         new ViewPublisher(
-            catalog, "coordinator", loads, new CompactorPlanner(nowNanos::get), nowNanos::get)) {
+            catalog,
+            "coordinator",
+            loads,
+            new CompactorPlanner(nowNanos::get),
+            new ShardPlanner(nowNanos::get),
+            nowNanos::get)) {
       nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
       for (int index = 0; index < 4_000; index++) {
         String dataset = new BigInteger(1_200, random).toString(Character.MAX_RADIX);
@@ -168,7 +173,13 @@ class MembershipTest {
     AtomicInteger viewCount = new AtomicInteger();
 
     try (var publisher =
-        new ViewPublisher(catalog, "coordinator", loads, compactors, nowNanos::get)) {
+        new ViewPublisher(
+            catalog,
+            "coordinator",
+            loads,
+            compactors,
+            new ShardPlanner(nowNanos::get),
+            nowNanos::get)) {
       nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
       publisher.publishIfDue();
       catalog.watch(Membership.VIEW_PATH, viewCount::incrementAndGet);

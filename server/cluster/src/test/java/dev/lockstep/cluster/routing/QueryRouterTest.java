@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,8 +33,12 @@ class QueryRouterTest {
   private Set<Member> collectFirstTargets(Member self, boolean isBusy) {
     QueryRouter router = createRouter(self);
     return IntStream.range(0, 100)
-        .mapToObj(_ -> router.rankReplicas("fleet", isBusy).getFirst())
+        .mapToObj(_ -> router.rankReplicas(findRoute(), isBusy).getFirst())
         .collect(Collectors.toSet());
+  }
+
+  private QueryRouter.Route findRoute() {
+    return createRouter(members.getFirst()).findRoute("fleet", _ -> Optional.empty());
   }
 
   @Test
@@ -53,7 +58,7 @@ class QueryRouterTest {
   void keepsQueriesOnABusyOwnerWhoseRequestsFillTheOthers() {
     QueryRouter router = createRouter(owners.get(0));
     owners.subList(1, 3).forEach(router::recordRequestStart);
-    assertThat(router.rankReplicas("fleet", true)).startsWith(owners.get(0));
+    assertThat(router.rankReplicas(findRoute(), true)).startsWith(owners.get(0));
   }
 
   @Test
@@ -61,7 +66,7 @@ class QueryRouterTest {
     QueryRouter router = createRouter(members.get(5));
     IntStream.of(0, 0, 1, 2).forEach(index -> router.recordRequestStart(owners.get(index)));
     router.recordRequestEnd(owners.get(2));
-    assertThat(router.rankReplicas("fleet", false)).isEqualTo(owners.reversed());
+    assertThat(router.rankReplicas(findRoute(), false)).isEqualTo(owners.reversed());
   }
 
   @Test
@@ -71,9 +76,10 @@ class QueryRouterTest {
         new ClusterView(members, Set.of(standby), Map.of("fleet", owners), "");
     QueryRouter router = new QueryRouter(standby, () -> standbyView, (_, _) -> true, new Random(1));
 
-    assertThat(router.rankReplicas("fleet", false))
+    assertThat(router.rankReplicas(router.findRoute("fleet", _ -> Optional.empty()), false))
         .containsExactlyInAnyOrder(owners.get(1), owners.get(2));
-    assertThat(router.getPreferredUrls("fleet")).hasSize(2);
+    assertThat(router.getPreferredUrls(router.findRoute("fleet", _ -> Optional.empty())))
+        .hasSize(2);
   }
 
   @Test
@@ -87,9 +93,10 @@ class QueryRouterTest {
   void executesLocallyOnlyOnASubstituteWhenNoOtherNodeResponds() {
     deadMembers.addAll(members);
 
-    assertThat(createRouter(members.get(5)).rankReplicas("fleet", false)).isEmpty();
+    assertThat(createRouter(members.get(5)).rankReplicas(findRoute(), false)).isEmpty();
     assertThat(
-            members.stream().flatMap(self -> createRouter(self).rankSubstitutes("fleet").stream()))
+            members.stream()
+                .flatMap(self -> createRouter(self).rankSubstitutes(findRoute()).stream()))
         .hasSize(ClusterView.RANKING_LENGTH)
         .containsExactlyInAnyOrderElementsOf(view.getSubstitutes("fleet"));
   }

@@ -84,6 +84,10 @@ public final class ComponentMetrics {
         "Scans that read resident rows instead of files",
         () -> engine.getMetrics().residentScanCount());
     metrics.addCounter(
+        "shard_scans",
+        "Resident scans of a table of which the node has only some keys",
+        () -> engine.getMetrics().shardScanCount());
+    metrics.addCounter(
         "resident_loads",
         "Loads of a table's resident rows from its files",
         () -> engine.getMetrics().residentLoadCount());

@@ -44,6 +44,7 @@ public final class LocalExecutor {
   final @Nullable RemoteFragments fragments;
 
   final WorkingSets workingSets = new WorkingSets(InstantSource.system());
+  final ShardKeyVoter keyVoter;
   final ShapeHistory slotTimes = new ShapeHistory();
   final ShapeHistory successes = new ShapeHistory();
   final PortableQueries portableQueries = new PortableQueries();
@@ -66,6 +67,7 @@ public final class LocalExecutor {
     this.snapshots = snapshots;
     this.scheduler = scheduler;
     this.membership = membership;
+    this.keyVoter = new ShardKeyVoter(membership.getShardReporter());
     this.quotas = quotas;
     this.recorder = recorder;
   }

@@ -425,6 +425,10 @@ final class LocalPage implements PageSource {
         executor.membership.recordJoin(datasets.getFirst(), joinedDataset);
       }
 
+      if (statementIndex == request.statements().size() && hasClient()) {
+        executor.keyVoter.recordPage(
+            datasets.getFirst(), caller.principal().grants().claims(), request, scans);
+      }
       if (statementIndex == request.statements().size()
           && cpuTime.compareTo(MAX_SAMPLED_CPU_TIME) < 0) {
         if (hasClient()) {

@@ -3,13 +3,18 @@ package dev.lockstep.server.query;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.routing.DatasetNames;
+import dev.lockstep.cluster.routing.StatementKeys;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.shard.ShardKey;
 import dev.lockstep.server.proto.ResultFormat;
 import dev.lockstep.server.service.Limits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +50,21 @@ public record QueryRequest(
 
   List<String> listSqlTexts() {
     return Lists.transform(statements, SqlStatement::sql);
+  }
+
+  /** Returns the value of {@code key} that the page probably reads, for a caller's claims. */
+  Optional<Value> guessKey(ShardKey key, String claim, Map<String, String> claims) {
+    if (claims.containsKey(claim)) {
+      return StatementKeys.guessFromClaims(key, claim, claims);
+    }
+    for (SqlStatement statement : statements) {
+      Optional<Value> value =
+          StatementKeys.guessFromSql(key, statement.sql(), statement.parameters());
+      if (value.isPresent()) {
+        return value;
+      }
+    }
+    return StatementKeys.guessFromClaims(key, claim, claims);
   }
 
   /** Returns the datasets that the page probably reads. The first one decides its route. */

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -133,10 +134,15 @@ public final class QueryService {
       if (datasets.isEmpty()) {
         return new Page(executor.openPage(caller, request, datasets), statement, List::of);
       }
+      Map<String, String> claims = caller.principal().grants().claims();
+      QueryRouter.Route route =
+          router.findRoute(
+              datasets.getFirst(),
+              shards -> request.guessKey(shards.key(), shards.claim(), claims));
       return new Page(
-          dispatchPage(statement, request, datasets),
+          dispatchPage(statement, request, datasets, route),
           statement,
-          () -> router.getPreferredUrls(datasets.getFirst()));
+          () -> router.getPreferredUrls(route));
     } catch (RuntimeException e) {
       if (!datasets.isEmpty()
           && e instanceof LockstepException error
@@ -160,7 +166,10 @@ public final class QueryService {
   }
 
   private PageSource dispatchPage(
-      RunningStatement statement, QueryRequest request, List<String> datasets) {
+      RunningStatement statement,
+      QueryRequest request,
+      List<String> datasets,
+      QueryRouter.Route route) {
     speculation.recordPage();
     // Only the last statement would show whether a page has read anything but its dataset.
     if (request.statements().size() == 1
@@ -168,12 +177,13 @@ public final class QueryService {
         && executor.allowsDiscardedCalls(statement.getCaller())
         && speculation.allowsRequest(request, datasets)) {
       Optional<PageSource> page =
-          new Dispatch(statement, request, datasets, /* checksVersion= */ true).openConfirmedPage();
+          new Dispatch(statement, request, datasets, route, /* checksVersion= */ true)
+              .openConfirmedPage();
       if (page.isPresent()) {
         return page.get();
       }
     }
-    return new Dispatch(statement, request, datasets, /* checksVersion= */ false).openPage();
+    return new Dispatch(statement, request, datasets, route, /* checksVersion= */ false).openPage();
   }
 
   /** Overloaded replicas that exchanged their pages would only add the cost of forwarding. */
@@ -188,6 +198,7 @@ public final class QueryService {
     private final RunningStatement statement;
     private final QueryRequest request;
     private final List<String> datasets;
+    private final QueryRouter.Route route;
     private final List<RemotePage> calls = new ArrayList<>(MAX_ATTEMPTS);
     private final Semaphore events = new Semaphore(0);
     private final boolean checksVersion;
@@ -203,7 +214,9 @@ public final class QueryService {
         RunningStatement statement,
         QueryRequest request,
         List<String> datasets,
+        QueryRouter.Route route,
         boolean checksVersion) {
+      this.route = route;
       this.checksVersion = checksVersion;
       this.statement = statement;
       this.request = request;
@@ -251,7 +264,7 @@ public final class QueryService {
     PageSource openPage() {
       String dataset = datasets.getFirst();
       try {
-        List<Member> replicas = router.rankReplicas(dataset, prefersOtherReplica());
+        List<Member> replicas = router.rankReplicas(route, prefersOtherReplica());
         if (request.source() instanceof ReadSource.Leased leased) {
           replicas =
               replicas.stream()
@@ -265,7 +278,7 @@ public final class QueryService {
         }
         Optional<PageSource> page = tryTargets(replicas);
         if (page.isEmpty() && refusal == null) {
-          for (Member substitute : router.rankSubstitutes(dataset)) {
+          for (Member substitute : router.rankSubstitutes(route)) {
             page = page.isEmpty() && refusal == null ? tryTargets(List.of(substitute)) : page;
           }
         }

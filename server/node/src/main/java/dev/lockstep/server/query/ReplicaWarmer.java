@@ -23,6 +23,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -92,6 +93,10 @@ public final class ReplicaWarmer {
     shutdown.cancel();
   }
 
+  boolean isCancelled() {
+    return shutdown.isCancelled();
+  }
+
   /** Lists the working sets in {@code store}. */
   public StartupReplay prepareReplay(ObjectStore store) {
     return new StartupReplay(executor, this, membership, new WorkingSetStore(store));
@@ -138,7 +143,11 @@ public final class ReplicaWarmer {
   }
 
   Optional<WorkingSet> fetchWorkingSet(ClusterView view, String dataset) {
-    for (Member peer : view.getActiveOwners(dataset)) {
+    return fetchWorkingSet(view.getActiveOwners(dataset), dataset);
+  }
+
+  Optional<WorkingSet> fetchWorkingSet(List<Member> peers, String dataset) {
+    for (Member peer : peers) {
       try {
         WorkingSet found =
             rpcClient.call(

@@ -35,6 +35,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -97,7 +98,8 @@ final class LightweightMember {
             membership::findRemoteSequencer,
             SCHEDULER);
     feed.register(server, (_, _) -> {});
-    new FileReceiver((_, _) -> {}, _ -> true, _ -> false, SCHEDULER).register(server, (_, _) -> {});
+    new FileReceiver((_, _) -> {}, _ -> true, _ -> false, _ -> Optional.empty(), SCHEDULER)
+        .register(server, (_, _) -> {});
     LookupColumnClient.registerHandler(server, _ -> OptionalInt.empty());
     membership.start(() -> false);
   }
