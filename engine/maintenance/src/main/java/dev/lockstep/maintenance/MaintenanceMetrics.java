@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counters of this node's maintenance since it started. Thread-safe. */
 public final class MaintenanceMetrics {
+  public final RunningJobs jobs = new RunningJobs();
   public final LongAdder compactionCount = new LongAdder();
   public final LongAdder compactedEntryCount = new LongAdder();
   public final LongAdder compactionBytesWritten = new LongAdder();

@@ -5,6 +5,7 @@ import dev.lockstep.common.TenantShare;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.fragment.FragmentCluster;
+import dev.lockstep.query.live.LiveRows;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -32,7 +33,7 @@ public record QueryContext(
     Function<FileLocation, Optional<byte[]>> localFiles,
     Runnable yieldPoint,
     TenantShare tenantShare,
-    QueryLogRows queryLog,
+    LiveRows liveRows,
     @Nullable Instant now,
     @Nullable FragmentCluster fragmentCluster) {
 
@@ -51,7 +52,7 @@ public record QueryContext(
         .setCancellation(cancellation)
         .setLocalFiles(localFiles)
         .setScheduling(tenantShare, yieldPoint)
-        .setQueryLog(queryLog)
+        .setLiveRows(liveRows)
         .setNow(now)
         .setFragmentCluster(fragmentCluster);
   }
@@ -76,7 +77,7 @@ public record QueryContext(
     private Function<FileLocation, Optional<byte[]>> localFiles = _ -> Optional.empty();
     private Runnable yieldPoint = () -> {};
     private TenantShare tenantShare = TenantShare.UNATTRIBUTED;
-    private QueryLogRows queryLog = QueryLogRows.UNAVAILABLE;
+    private LiveRows liveRows = LiveRows.UNAVAILABLE;
     private @Nullable Instant now;
     private @Nullable FragmentCluster fragmentCluster;
 
@@ -123,8 +124,8 @@ public record QueryContext(
     }
 
     @CanIgnoreReturnValue
-    public Builder setQueryLog(QueryLogRows queryLog) {
-      this.queryLog = queryLog;
+    public Builder setLiveRows(LiveRows liveRows) {
+      this.liveRows = liveRows;
       return this;
     }
 
@@ -150,7 +151,7 @@ public record QueryContext(
           localFiles,
           yieldPoint,
           tenantShare,
-          queryLog,
+          liveRows,
           now,
           fragmentCluster);
     }

@@ -35,7 +35,7 @@ public record QueryStats(
    * @param plan name resolution and pruning
    * @param fetch loading files
    * @param queue waiting for admission
-   * @param executeCpu the part of {@code execute} in which its thread had a core
+   * @param executeCpu the CPU time of {@code execute}, on all threads and nodes
    */
   public record Timings(
       Duration parse,

@@ -5,6 +5,7 @@ import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
 import dev.lockstep.cli.client.DatasetsCommand;
 import dev.lockstep.cli.client.DiffCommand;
+import dev.lockstep.cli.client.DumpCommand;
 import dev.lockstep.cli.client.GcCommand;
 import dev.lockstep.cli.client.ImportCommand;
 import dev.lockstep.cli.client.IntentsCommand;
@@ -71,6 +72,7 @@ public final class LockstepCommand {
           IssuerCommand.class,
           QuotaCommand.class,
           TablesCommand.class,
+          DumpCommand.class,
           DatasetsCommand.class,
           PinsCommand.class,
           QueriesCommand.class,

@@ -64,6 +64,7 @@ import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.server.auth.AccessLog;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.metrics.ComponentMetrics;
+import dev.lockstep.server.metrics.HistorySampler;
 import dev.lockstep.server.metrics.NodeMetrics;
 import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.ForwardedQueryHandler;
@@ -87,6 +88,8 @@ import dev.lockstep.server.service.QuotaLimiter;
 import dev.lockstep.server.service.RequestQueue;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.server.service.StarvationLimit;
+import dev.lockstep.server.system.NodeRows;
+import dev.lockstep.server.system.SystemTables;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
@@ -294,11 +297,12 @@ final class NodeAssembly {
         new TokenStore(
             openAccessLog(), config.adminToken(), InstantSource.system(), new SecureRandom());
     StatementRegistry statements =
-        shutdown.add(new StatementRegistry(config.name(), tokens, slowQueryLog));
+        shutdown.add(
+            new StatementRegistry(config.name(), tokens, metrics.getHistory(), slowQueryLog));
     QueryLog queryLog = shutdown.add(QueryLog.start(config.name()));
     ClusterStatements clusterStatements =
-        new ClusterStatements(statements, queryLog, membership, rpcServer, rpcClient);
-    ComponentMetrics.registerEngine(metrics, engine);
+        new ClusterStatements(statements, membership, rpcServer, rpcClient);
+    SystemTables systemTables = startSystemTables(resolver, queryLog, maintenance);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
     addLoadGauges(admission);
@@ -306,13 +310,14 @@ final class NodeAssembly {
         tokens,
         admission,
         startQueryService(
-            createExecutor(snapshots, tokens, queryLog, clusterStatements),
+            createExecutor(snapshots, tokens, queryLog, systemTables),
             statements,
             admission,
             retention),
         scheduler,
         statements,
         clusterStatements,
+        systemTables,
         snapshots,
         engine,
         transactions,
@@ -333,6 +338,13 @@ final class NodeAssembly {
   private SnapshotSource createSnapshotSource(SnapshotResolver resolver, HeadTracker heads) {
     LatestVersionMonitor monitor = shutdown.add(LatestVersionMonitor.start(heads, SCHEDULER));
     return new SnapshotSource(resolver, followFeed(heads), nodeCache, monitor);
+  }
+
+  private SystemTables startSystemTables(
+      SnapshotResolver resolver, QueryLog queryLog, Maintenance maintenance) {
+    shutdown.add(HistorySampler.start(metrics));
+    NodeRows nodeRows = new NodeRows(membership, metrics, queryLog, maintenance.getMetrics().jobs);
+    return new SystemTables(resolver, membership, nodeRows, rpcServer, rpcClient);
   }
 
   private BackupService startBackups(
@@ -365,6 +377,7 @@ final class NodeAssembly {
   }
 
   private void addLoadGauges(Admission admission) {
+    ComponentMetrics.registerEngine(metrics, engine);
     metrics.addGauge(
         "request_memory.bytes",
         "Heap that requests have reserved",
@@ -375,16 +388,14 @@ final class NodeAssembly {
   }
 
   private LocalExecutor createExecutor(
-      SnapshotSource snapshots,
-      TokenStore tokens,
-      QueryLog queryLog,
-      ClusterStatements clusterStatements) {
+      SnapshotSource snapshots, TokenStore tokens, QueryLog queryLog, SystemTables systemTables) {
     StatementRecorder recorder =
         new StatementRecorder(
             slowQueryLog,
             queryLog,
             metrics.getDatasetMetrics(),
-            reader -> () -> clusterStatements.readQueryLog(reader));
+            metrics.getHistory(),
+            reader -> (table, selection) -> systemTables.readRows(reader, table, selection));
     return new LocalExecutor(
         engine,
         snapshots,

@@ -20,6 +20,7 @@ import dev.lockstep.server.query.SnapshotSource;
 import dev.lockstep.server.query.StatementRegistry;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.SlotScheduler;
+import dev.lockstep.server.system.SystemTables;
 import dev.lockstep.transaction.TransactionManager;
 import java.nio.file.Path;
 
@@ -43,6 +44,7 @@ public record NodeServices(
     SlotScheduler scheduler,
     StatementRegistry statements,
     ClusterStatements clusterStatements,
+    SystemTables systemTables,
     SnapshotSource snapshots,
     QueryEngine engine,
     TransactionManager transactions,

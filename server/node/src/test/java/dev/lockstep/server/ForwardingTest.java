@@ -29,6 +29,7 @@ import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.Quota;
 import dev.lockstep.server.metrics.DatasetMetrics;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ForwardedStatement;
 import dev.lockstep.server.proto.ResultBatch;
@@ -402,7 +403,8 @@ class ForwardingTest extends SingleNodeTest {
             new SlowQueryLog(Duration.ofMinutes(1)),
             new QueryLog("node", InstantSource.system()),
             new DatasetMetrics(),
-            _ -> List::of),
+            new RequestHistory(),
+            _ -> (_, _) -> List.of()),
         /* fragments= */ null);
   }
 

@@ -2,6 +2,7 @@ package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.RunningJobs;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,6 +48,22 @@ record CompactionPlan(
 
   CompactionPlan(Table table, List<Merge> merges) {
     this(table, merges, List.of(), List.of());
+  }
+
+  /** Lists this plan in {@code information_schema.maintenance_jobs} until the result is closed. */
+  RunningJobs.Job startJob(RunningJobs jobs) {
+    List<FileEntry> inputs = listInputs();
+    String kind =
+        switch (merges.isEmpty() ? Output.NONE : merges.getFirst().output) {
+          case AGGREGATED_INPUT -> "aggregate";
+          case MARKED_INPUTS, RESOLVED_INPUT, NONE -> "apply deletes";
+          case PACKED, STANDALONE, INPUT_IF_LIVE -> "merge";
+        };
+    return jobs.startJob(
+        kind,
+        table.getName(),
+        inputs.size(),
+        inputs.stream().mapToLong(input -> FileWeights.getFile(input).location().length()).sum());
   }
 
   List<FileEntry> listInputs() {

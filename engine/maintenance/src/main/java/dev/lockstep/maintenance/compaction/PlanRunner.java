@@ -180,7 +180,8 @@ record PlanRunner(
 
   private Optional<Rewrite> rewriteTable(
       CompactionPlan plan, QueryContext queryContext, Stager stager) {
-    try (InternalSession session = engine.openSession(queryContext)) {
+    try (var _ = plan.startJob(metrics.jobs);
+        InternalSession session = engine.openSession(queryContext)) {
       long version =
           Math.min(
               queryContext.snapshot().getVersion(),

@@ -13,16 +13,17 @@ import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
-import dev.lockstep.query.QueryLogRows;
+import dev.lockstep.query.live.LiveRows;
+import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.query.sql.filter.FilterBinder;
 import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.sql.ResultColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,37 +36,42 @@ final class InformationSchema {
   private static final Set<String> TENANT_VIEWS =
       Set.of("schemata", "tables", "views", "columns", "table_constraints", "key_column_usage");
 
+  private static final Set<ErrorCode> VIEW_ERRORS =
+      Set.of(ErrorCode.INVALID_SQL, ErrorCode.TABLE_NOT_FOUND, ErrorCode.PERMISSION_DENIED);
+
   /** A column of a table or view. */
   private record ColumnInfo(ResultColumn column, boolean nullable, boolean key) {}
 
+  private final StatementBinder binder;
   private final RelationResolver resolver;
-  private final Iterable<List<@Nullable Object>> queryLog;
-  private final Function<TableName, List<ResultColumn>> viewDescriber;
 
-  InformationSchema(
-      RelationResolver resolver,
-      Iterable<List<@Nullable Object>> queryLog,
-      Function<TableName, List<ResultColumn>> viewDescriber) {
-    this.resolver = resolver;
-    this.queryLog = queryLog;
-    this.viewDescriber = viewDescriber;
+  InformationSchema(StatementBinder binder) {
+    this.binder = binder;
+    this.resolver = binder.getScope().resolver();
   }
 
   static boolean contains(TableName name) {
     return Ascii.equalsIgnoreCase(name.dataset(), NAME);
   }
 
-  SystemTable describe(TableName name) {
+  SystemTable readScan(Scan scan, TableName name, FilterBinder.Restriction restriction) {
+    return switch (scan.subject()) {
+      case ROWS -> read(name, restriction, scan.columnNames());
+      case COLUMNS -> describe(name);
+      case DEFINITION -> createDefinitions().showStatement(name);
+    };
+  }
+
+  private SystemTable describe(TableName name) {
     SystemTable result =
         SystemTable.declare("column_name", "column_type", "null", "key", "default", "extra");
     List<ColumnInfo> columns;
     if (contains(name)) {
       columns =
-          read(name, _ -> Filter.none()).columns().stream()
+          read(name, _ -> Filter.none(), null).columns().stream()
               .map(column -> describeColumn(column, false))
               .toList();
     } else {
-
       columns = listColumns(name);
     }
     columns.forEach(
@@ -80,16 +86,13 @@ final class InformationSchema {
     return result;
   }
 
-  SystemTable read(TableName name, FilterBinder.Restriction restriction) {
+  private SystemTable read(
+      TableName name, FilterBinder.Restriction restriction, @Nullable Set<String> columnNames) {
     if (!TENANT_VIEWS.contains(Identifiers.normalize(name.name()))) {
       resolver.getAccessPolicy().checkUnrestricted(name.toString());
     }
     return switch (Identifiers.normalize(name.name())) {
-      case "policies" -> {
-        SystemTable result = declare("policy_name", "condition");
-        resolver.listDatasets().forEach(dataset -> addPolicies(result, dataset));
-        yield result;
-      }
+      case "policies" -> listPolicies();
       case "schemata" -> {
         SystemTable result = SystemTable.declare("catalog_name", "schema_name");
         resolver.listDatasets().forEach(dataset -> result.addRow(CATALOG, dataset.name()));
@@ -124,7 +127,7 @@ final class InformationSchema {
                   "pending_file_count#"),
               restriction,
               this::addMaterializedView);
-      case "query_log" -> new SystemTable(QueryLogRows.COLUMNS, List.of(), queryLog);
+      case "definitions" -> listDefinitions(restriction);
       case "table_options" -> listOptions(restriction);
       case "columns" ->
           fill(
@@ -155,8 +158,37 @@ final class InformationSchema {
                   "ordinal_position#"),
               restriction,
               (result, table, _) -> addKeyColumns(result, table));
-      default -> throw resolver.createNotFoundError(name);
+      default ->
+          readLiveTable(
+              LiveTable.findTable(name.name())
+                  .orElseThrow(() -> resolver.createNotFoundError(name)),
+              restriction,
+              columnNames);
     };
+  }
+
+  private SystemTable readLiveTable(
+      LiveTable table, FilterBinder.Restriction restriction, @Nullable Set<String> columnNames) {
+    SystemTable empty = new SystemTable(table.getColumns(), List.of(), List.of());
+    BiPredicate<String, String> mayEqual = createValueTest(empty, restriction);
+    LiveRows.Selection selection =
+        new LiveRows.Selection(
+            binder.getScope().context().snapshot().getBaseVersion(),
+            dataset -> mayEqual.test("table_schema", dataset),
+            column -> columnNames == null || columnNames.contains(column));
+    return new SystemTable(
+        table.getColumns(), List.of(), () -> binder.readLiveRows(table, selection).iterator());
+  }
+
+  private Definitions createDefinitions() {
+    return new Definitions(resolver, this::findViewError, binder::listViewSources);
+  }
+
+  private SystemTable listDefinitions(FilterBinder.Restriction restriction) {
+    Definitions definitions = createDefinitions();
+    SystemTable result = Definitions.declareTable();
+    resolver.listDatasets().forEach(dataset -> definitions.addDataset(result, dataset));
+    return fill(result, restriction, definitions::addRelation);
   }
 
   private static SystemTable declare(String... ownColumns) {
@@ -171,14 +203,19 @@ final class InformationSchema {
     void addRows(SystemTable result, TableName table, Relation relation);
   }
 
+  /** Returns whether a row in which a column has a given text can satisfy {@code restriction}. */
+  private static BiPredicate<String, String> createValueTest(
+      SystemTable table, FilterBinder.Restriction restriction) {
+    Filter filter = restriction.toFilter(table::findColumn);
+    return (column, text) ->
+        filter.mayOverlap(
+            Filter.equalTo(table.findColumn(column).orElseThrow().id(), Value.ofString(text)));
+  }
+
   /** Reads only the datasets and tables whose names can satisfy the statement's condition. */
   private SystemTable fill(
       SystemTable result, FilterBinder.Restriction restriction, RowProducer producer) {
-    Filter filter = restriction.toFilter(result::findColumn);
-    BiPredicate<String, String> mayEqual =
-        (column, text) ->
-            filter.mayOverlap(
-                Filter.equalTo(result.findColumn(column).orElseThrow().id(), Value.ofString(text)));
+    BiPredicate<String, String> mayEqual = createValueTest(result, restriction);
     for (Dataset dataset : resolver.listDatasets()) {
       if (mayEqual.test("table_schema", dataset.name())) {
         resolver.listRelations(dataset, view -> !listReadableColumns(view).isEmpty()).stream()
@@ -189,6 +226,12 @@ final class InformationSchema {
                         result, new TableName(dataset.name(), relation.name()), relation));
       }
     }
+    return result;
+  }
+
+  private SystemTable listPolicies() {
+    SystemTable result = declare("policy_name", "condition");
+    resolver.listDatasets().forEach(dataset -> addPolicies(result, dataset));
     return result;
   }
 
@@ -216,9 +259,20 @@ final class InformationSchema {
     try {
       return listColumns(table);
     } catch (LockstepException e) {
-      if (Set.of(ErrorCode.INVALID_SQL, ErrorCode.TABLE_NOT_FOUND, ErrorCode.PERMISSION_DENIED)
-          .contains(e.getCode())) {
+      if (VIEW_ERRORS.contains(e.getCode())) {
         return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private Optional<LockstepException> findViewError(TableName view) {
+    try {
+      var _ = binder.describeView(view);
+      return Optional.empty();
+    } catch (LockstepException e) {
+      if (VIEW_ERRORS.contains(e.getCode())) {
+        return Optional.of(e);
       }
       throw e;
     }
@@ -314,7 +368,7 @@ final class InformationSchema {
   private List<ColumnInfo> listColumns(TableName name) {
     TableSchema schema = resolver.findSchema(name).orElse(null);
     return schema == null
-        ? viewDescriber.apply(name).stream()
+        ? binder.describeView(name).stream()
             .map(column -> new ColumnInfo(column, true, false))
             .toList()
         : schema.columns().stream()

@@ -116,6 +116,16 @@ public final class RelationResolver {
     return snapshot.listPolicies(dataset);
   }
 
+  Relation.Policies getPolicies(String dataset, long tableId) {
+    return snapshot.getPolicies(dataset, tableId);
+  }
+
+  Relation getDefinition(TableName name) {
+    return findRelation(name)
+        .flatMap(_ -> snapshot.findRelation(name))
+        .orElseThrow(() -> createNotFoundError(name));
+  }
+
   public List<Dataset> listDatasets() {
     return snapshot.listDatasets().stream()
         .filter(dataset -> canRead(dataset.name()))

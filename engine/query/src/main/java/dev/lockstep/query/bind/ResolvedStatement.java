@@ -178,7 +178,7 @@ final class ResolvedStatement {
       return new Source.Exposed();
     }
     TableName name = RelationResolver.qualifyName(scan, query.arguments.defaultDataset());
-    if (scan.describe() || InformationSchema.contains(name)) {
+    if (scan.subject() != Scan.Subject.ROWS || InformationSchema.contains(name)) {
       readsCatalog = true;
       return new Source.Catalog(name);
     }

@@ -6,7 +6,8 @@ import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.query.QueryContext;
-import dev.lockstep.query.QueryLogRows;
+import dev.lockstep.query.live.LiveRows;
+import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.query.sql.filter.ConstantFolder;
 import dev.lockstep.query.sql.filter.FilterBinder;
 import dev.lockstep.query.sql.filter.FilterBinder.Restriction;
@@ -14,7 +15,9 @@ import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.sql.ResultColumn;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +31,8 @@ public final class StatementBinder {
   private final Supplier<Execution> execution;
   private final ExposedRelations exposedRelations = new ExposedRelations();
   private final ResolvedStatement.Scope scope;
+  private final Map<LiveTable, List<List<@Nullable Object>>> liveRows = new HashMap<>();
   private @Nullable FilterBinder filters;
-  private @Nullable List<List<@Nullable Object>> queryLog;
   private long reservedLength;
 
   StatementBinder(StatementCaches caches, Supplier<Execution> execution, QueryContext context) {
@@ -164,20 +167,27 @@ public final class StatementBinder {
   }
 
   SystemTable readSystemTable(Scan scan, TableName name, Restriction restriction) {
-    InformationSchema schema =
-        new InformationSchema(
-            scope.resolver(), () -> readQueryLog().iterator(), this::describeView);
-    return scan.describe() ? schema.describe(name) : schema.read(name, restriction);
+    return new InformationSchema(this).readScan(scan, name, restriction);
   }
 
-  /** DuckDB's threads call this. All its scans in one execution see the same rows. */
-  private synchronized List<List<@Nullable Object>> readQueryLog() {
-    if (queryLog == null) {
-      List<List<@Nullable Object>> rows = scope.context().queryLog().readRows();
-      getExecution().reserveHeap(rows.size() * QueryLogRows.HEAP_BYTES_PER_ROW);
-      queryLog = rows;
+  /** Returns the tables and views that {@code view} reads, directly or not, and itself. */
+  List<TableName> listViewSources(TableName view) {
+    return resolveShared(parseSelection(view), List.of()).names;
+  }
+
+  /** DuckDB's threads call this. All scans of a table in one execution see the same rows. */
+  synchronized List<List<@Nullable Object>> readLiveRows(
+      LiveTable table, LiveRows.Selection selection) {
+    List<List<@Nullable Object>> rows = liveRows.get(table);
+    if (rows == null) {
+      rows = scope.context().liveRows().readRows(table, selection);
+      getExecution().reserveHeap(rows.size() * LiveRows.HEAP_BYTES_PER_ROW);
+      // These rows depend on the selection, and the version fixes them.
+      if (table != LiveTable.TABLE_STORAGE) {
+        liveRows.put(table, rows);
+      }
     }
-    return queryLog;
+    return rows;
   }
 
   /** Checks and returns what the views and the repeated values add to the text. */

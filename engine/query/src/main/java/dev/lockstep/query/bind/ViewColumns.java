@@ -129,7 +129,7 @@ final class ViewColumns {
     Map<TableName, Boolean> readsWholeRow = new LinkedHashMap<>();
     for (Scan scan : parsed.template().scans()) {
       TableName name = RelationResolver.qualifyName(scan, view.dataset());
-      if (!scan.describe() && !InformationSchema.contains(name)) {
+      if (scan.subject() == Scan.Subject.ROWS && !InformationSchema.contains(name)) {
         readsWholeRow.merge(name, scan.columnNames() == null, Boolean::logicalOr);
       }
     }

@@ -113,10 +113,16 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     counters.add(ScanCounters.Counter.FETCHED_BYTES, result.fetchedBytes());
   }
 
+  /** Call it when the reader of a streamed result asks for more rows. */
+  void recordReaderWait() {
+    workers.recordOwnerWait();
+  }
+
   /** Counts the wait for other nodes as one for data. */
   void recordRemoteWait(long waitNanos) {
     if (owner.equals(Thread.currentThread())) {
       fetchNanos += waitNanos;
+      workers.recordOwnerWait();
     }
   }
 
@@ -143,7 +149,9 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     long waitNanos = System.nanoTime() - startNanos;
     if (waitNanos >= MIN_YIELD_NANOS) {
       queueNanos += waitNanos;
+      workers.recordOwnerWait();
     }
+    workers.sampleOwnerCpu(startNanos + waitNanos);
   }
 
   @Override
@@ -156,6 +164,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
     long waitNanos = System.nanoTime() - startNanos;
     if (owner.equals(Thread.currentThread())) {
       fetchNanos += waitNanos;
+      workers.recordOwnerWait();
     } else {
       workers.recordWait(waitNanos);
     }
@@ -266,7 +275,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
             Duration.ofNanos(fetchNanos),
             Duration.ofNanos(queueNanos),
             Duration.ofNanos(executeNanos),
-            Duration.ofNanos(executeNanos + workers.getUsedNanos() + remoteCpuNanos)),
+            Duration.ofNanos(workers.computeCpuNanos(executeNanos) + remoteCpuNanos)),
         null);
   }
 }

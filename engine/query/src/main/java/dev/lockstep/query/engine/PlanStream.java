@@ -45,6 +45,7 @@ final class PlanStream implements BatchSource {
     if (buffered != null) {
       return buffered;
     }
+    context.recordReaderWait();
     long startNanos = System.nanoTime();
     resources.threadCount.incrementAndGet();
     try {

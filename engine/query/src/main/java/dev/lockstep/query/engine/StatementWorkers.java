@@ -23,12 +23,20 @@ final class StatementWorkers implements Workers {
   /** A worker runs for this long before it offers its core to others. */
   private static final long QUANTUM_NANOS = 100_000;
 
+  private static final int QUANTA_PER_CPU_SAMPLE = 8;
+
+  /** A shorter statement never reads the CPU clock. */
+  private static final long OWNER_SAMPLE_NANOS = 1_000_000;
+
   private static final ScopedValue<Worker> CURRENT = ScopedValue.newInstance();
 
   /** The time of one worker. */
   private final class Worker {
     /** The start of the time that has not been charged, moved forward by each wait. */
     long startNanos = System.nanoTime();
+
+    final CpuTimer cpuTimer = new CpuTimer();
+    int quantumCount;
 
     StatementWorkers getStatement() {
       return StatementWorkers.this;
@@ -38,6 +46,7 @@ final class StatementWorkers implements Workers {
       long nanos = Math.max(0, nowNanos - startNanos);
       usedNanos.addAndGet(nanos);
       tenant.addUsedNanos(nanos);
+      stalledNanos.addAndGet(QUANTA_PER_CPU_SAMPLE * cpuTimer.stop(nowNanos));
       startNanos = nowNanos;
     }
   }
@@ -52,6 +61,13 @@ final class StatementWorkers implements Workers {
   private final long creationNanos = System.nanoTime();
   private volatile boolean hasStartedWorker;
   private volatile boolean isOwnerWaiting;
+
+  /** The time in which the owner or a worker seemed to run, but had no core. */
+  private final AtomicLong stalledNanos = new AtomicLong();
+
+  // Confined to the statement's own thread.
+  private final CpuTimer ownerTimer = new CpuTimer();
+  private long ownerSampleNanos = creationNanos;
 
   StatementWorkers(ExecutorResources resources, TenantShare tenant) {
     this.resources = resources;
@@ -107,6 +123,11 @@ final class StatementWorkers implements Workers {
 
   @Override
   public void awaitWorkers(List<CompletableFuture<?>> workers) {
+    long startNanos = System.nanoTime();
+    boolean isOwner = findCurrentWorker() == null;
+    if (isOwner) {
+      stalledNanos.addAndGet(ownerTimer.stop(startNanos));
+    }
     isOwnerWaiting = true;
     LockSupport.unpark(pausedThreads.poll());
     try {
@@ -116,6 +137,9 @@ final class StatementWorkers implements Workers {
       }
     } finally {
       isOwnerWaiting = false;
+      if (isOwner) {
+        stalledNanos.addAndGet(System.nanoTime() - startNanos);
+      }
     }
   }
 
@@ -154,6 +178,9 @@ final class StatementWorkers implements Workers {
         Thread.yield();
       }
       worker.startNanos = System.nanoTime();
+      if (++worker.quantumCount % QUANTA_PER_CPU_SAMPLE == 0) {
+        worker.cpuTimer.start(worker.startNanos);
+      }
     }
   }
 
@@ -175,10 +202,27 @@ final class StatementWorkers implements Workers {
     Worker worker = findCurrentWorker();
     if (worker != null) {
       worker.startNanos += waitNanos;
+      worker.cpuTimer.discard();
     }
   }
 
-  long getUsedNanos() {
-    return usedNanos.get();
+  /** Call it at each checkpoint of the statement's own thread. */
+  void sampleOwnerCpu(long nowNanos) {
+    boolean isPaused = !ownerTimer.isRunning() && ownerSampleNanos != creationNanos;
+    if (isPaused || nowNanos - ownerSampleNanos >= OWNER_SAMPLE_NANOS) {
+      stalledNanos.addAndGet(ownerTimer.stop(nowNanos));
+      ownerTimer.start(nowNanos);
+      ownerSampleNanos = nowNanos;
+    }
+  }
+
+  /** Call it after each wait that the statement's own thread does not count as execution. */
+  void recordOwnerWait() {
+    ownerTimer.discard();
+  }
+
+  /** Returns the CPU time of all threads, given the execution time of the statement's own. */
+  long computeCpuNanos(long ownerNanos) {
+    return Math.max(0, ownerNanos + usedNanos.get() - stalledNanos.get());
   }
 }

@@ -90,6 +90,33 @@ class ClientCommandsTest {
   }
 
   @Test
+  void dumpsAScriptThatRecreatesADatasetWithoutItsBrokenViews() throws IOException {
+    runSuccessfully(
+        "sql",
+        """
+        CREATE SCHEMA Dumped;
+        CREATE TABLE dumped.t (id BIGINT PRIMARY KEY, day DATE);
+        ALTER TABLE dumped.t SET TTL day + INTERVAL 900 YEAR;
+        CREATE VIEW dumped.z AS FROM t;
+        CREATE VIEW dumped.a AS FROM z""");
+    String expected = runSuccessfully("dump", "dumped");
+    runSuccessfully(
+        "sql", "CREATE TABLE dumped.gone (id INT); CREATE VIEW dumped.broken AS FROM gone");
+    runSuccessfully("sql", "DROP TABLE dumped.gone");
+
+    Result dump = run("dump", "DUMPED");
+    runSuccessfully("sql", "DROP SCHEMA dumped CASCADE");
+    assertThat(run("dump", "dumped").errors()).contains("dataset 'dumped' does not exist");
+    runSuccessfully("sql", "--file", writeFile("dump.sql", dump.output()));
+
+    assertThat(dump.errors()).contains("A view is commented out", "gone");
+    assertThat(runSuccessfully("dump", "dumped"))
+        .isEqualTo(expected)
+        .containsSubsequence("CREATE SCHEMA", "SET TTL", "\"z\" AS", "\"a\" AS")
+        .doesNotContain("fleet");
+  }
+
+  @Test
   void jsonOutputKeepsTheValueOfEachUniqueColumnName() {
     assertThat(runSuccessfully("sql", "--format", "json", "SELECT 1 AS a, 2 AS a, 3 AS a_1"))
         .isEqualTo("[{\"a\":1,\"a_2\":2,\"a_1\":3}]\n");

@@ -13,6 +13,7 @@ import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.http.Exchange;
 import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
+import dev.lockstep.server.system.TableMetrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -22,9 +23,11 @@ final class OperationsApi {
   private static final String PROMETHEUS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final NodeServices services;
+  private final TableMetrics tableMetrics;
 
   OperationsApi(NodeServices services) {
     this.services = services;
+    this.tableMetrics = new TableMetrics(services.resolver(), services.membership());
   }
 
   List<Route> getRoutes() {
@@ -69,7 +72,8 @@ final class OperationsApi {
             + services
                 .metrics()
                 .getDatasetMetrics()
-                .formatText(exchange.getPrincipal().grants()::canRead);
+                .formatText(exchange.getPrincipal().grants()::canRead)
+            + tableMetrics.formatText(exchange.getPrincipal().grants()::canRead);
     exchange.sendBytes(PROMETHEUS_MEDIA_TYPE, text.getBytes(UTF_8));
   }
 

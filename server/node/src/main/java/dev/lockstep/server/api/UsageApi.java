@@ -1,5 +1,7 @@
 package dev.lockstep.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.membership.ClusterView;
@@ -7,14 +9,13 @@ import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.Identifiers;
-import dev.lockstep.format.table.EntrySummary;
-import dev.lockstep.format.table.Table;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.live.LiveRows;
+import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.http.Exchange;
@@ -22,15 +23,22 @@ import dev.lockstep.server.http.Route;
 import dev.lockstep.server.json.Json;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The size of each table, and the query load of each dataset. */
 final class UsageApi {
-  private static final int MAX_CONCURRENT_READS = 32;
+  private static final List<String> TABLE_COLUMNS =
+      List.of(
+          "stored_row_count",
+          "stored_bytes",
+          "file_count",
+          "last_commit_version",
+          "last_commit_time");
 
   private final NodeServices services;
 
@@ -53,11 +61,14 @@ final class UsageApi {
           name.isPresent()
               ? List.of(getDataset(snapshot, grants, name.get()))
               : listReadableDatasets(snapshot, grants);
-      List<Table> tables =
-          mapInBatches(datasets, snapshot::listTables).stream().flatMap(List::stream).toList();
+      Set<String> names = datasets.stream().map(Dataset::name).collect(Collectors.toSet());
+      var selection = new LiveRows.Selection(snapshot.getVersion(), names::contains, _ -> true);
+      var rows =
+          services
+              .systemTables()
+              .readRows(exchange.getPrincipal(), LiveTable.TABLE_STORAGE, selection);
       ObjectNode body = Json.createObject().put("version", snapshot.getVersion());
-      VersionIndex versions = services.resolver().readVersionIndex();
-      body.putArray("tables").addAll(mapInBatches(tables, table -> formatTable(table, versions)));
+      body.putArray("tables").addAll(Lists.transform(rows, UsageApi::formatTable));
       exchange.sendJson(body);
     }
   }
@@ -95,25 +106,14 @@ final class UsageApi {
         .toList();
   }
 
-  private static ObjectNode formatTable(Table table, VersionIndex versions) {
-    Optional<EntrySummary> summary = table.findSummary();
-
-    return Json.createObject()
-        .put("table", table.getName().toString())
-        .put("stored_row_count", summary.map(EntrySummary::rowCount).orElse(0L))
-        .put("stored_bytes", summary.map(EntrySummary::byteCount).orElse(0L))
-        .put("file_count", table.countFiles())
-        .put("last_commit_version", table.getContentVersion())
-        .put(
-            "last_commit_time",
-            versions.findCommitTime(table.getContentVersion()).map(Instant::toString).orElse(null));
-  }
-
-  private static <T, R> List<R> mapInBatches(List<T> inputs, Function<T, R> reader) {
-    List<R> results = new ArrayList<>();
-    for (List<T> batch : Lists.partition(inputs, MAX_CONCURRENT_READS)) {
-      results.addAll(Futures.mapConcurrently(batch, reader, Futures.VIRTUAL_THREADS));
+  private static ObjectNode formatTable(List<@Nullable Object> row) {
+    TableName name =
+        new TableName((String) requireNonNull(row.get(0)), (String) requireNonNull(row.get(1)));
+    ObjectNode table = Json.createObject().put("table", name.toString());
+    for (String column : TABLE_COLUMNS) {
+      Object value = row.get(LiveTable.TABLE_STORAGE.getColumnIndex(column));
+      table.putPOJO(column, value instanceof Instant time ? time.toString() : value);
     }
-    return results;
+    return table;
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.server.metrics;
 
 import dev.lockstep.common.CommitTimer;
+import dev.lockstep.duckdb.process.Supervisor;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -21,7 +22,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
- * The metrics of one node. Only those of {@link DatasetMetrics} have names that users choose.
+ * The metrics of one node. Only those of datasets and tables have names that users choose.
  * Thread-safe.
  */
 public final class NodeMetrics implements AutoCloseable {
@@ -35,6 +36,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final DatasetMetrics datasetMetrics = new DatasetMetrics();
+  private final RequestHistory history = new RequestHistory();
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final Map<RequestClass, Timer> requestTimers = new ConcurrentHashMap<>();
 
@@ -51,6 +53,11 @@ public final class NodeMetrics implements AutoCloseable {
   }
 
   public void recordRequest(String operation, int status, long elapsedNanos) {
+    if (operation.equals("POST /v1/query")) {
+      history.recordOutcome(RequestHistory.Kind.QUERY, status, elapsedNanos);
+    } else if (operation.equals("POST /v1/commits")) {
+      history.recordOutcome(RequestHistory.Kind.COMMIT, status, elapsedNanos);
+    }
     requestTimers
         .computeIfAbsent(
             new RequestClass(operation, status),
@@ -91,6 +98,22 @@ public final class NodeMetrics implements AutoCloseable {
     Gauge.builder("lockstep." + name, source::getAsLong)
         .description(description)
         .register(registry);
+  }
+
+  /** Returns the value of a gauge of {@link #addGauge}, or 0 if it is not added yet. */
+  public long readGauge(String name) {
+    Gauge gauge = registry.find("lockstep." + name).gauge();
+    return gauge == null ? 0 : (long) gauge.value();
+  }
+
+  /** Returns the CPU time of this process and of DuckDB's. */
+  double readCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3
+        + Supervisor.getInstance().readCpuSeconds();
+  }
+
+  public RequestHistory getHistory() {
+    return history;
   }
 
   public DatasetMetrics getDatasetMetrics() {

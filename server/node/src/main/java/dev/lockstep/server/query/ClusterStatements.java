@@ -1,8 +1,8 @@
 package dev.lockstep.server.query;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.BoolValue;
+import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
@@ -12,26 +12,21 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
-import dev.lockstep.server.proto.QueryLogPart;
 import dev.lockstep.server.proto.StatementInfo;
 import dev.lockstep.server.proto.StatementList;
 import dev.lockstep.server.proto.StatementRequest;
 import java.time.Duration;
-import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/**
- * Lists and cancels the statements of all nodes, and reads their query logs. Only an admin reaches
- * those of other tokens.
- */
+/** Lists and cancels the statements of all nodes. Only an admin reaches those of other tokens. */
 public final class ClusterStatements {
   private static final RpcMethod<StatementRequest, StatementList> LIST_STATEMENTS =
       new RpcMethod<>(
@@ -43,14 +38,6 @@ public final class ClusterStatements {
           "CancelStatement",
           Codec.forMessage(StatementRequest.parser()),
           Codec.forMessage(BoolValue.parser()));
-  private static final RpcMethod<StatementRequest, QueryLogPart> READ_QUERY_LOG =
-      new RpcMethod<>(
-          "ReadQueryLog",
-          Codec.forMessage(StatementRequest.parser()),
-          Codec.forMessage(QueryLogPart.parser()));
-
-  /** The nodes contribute equal parts. */
-  private static final int MAX_LOG_ROW_COUNT = 20_000;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -61,11 +48,7 @@ public final class ClusterStatements {
   private final RpcClient rpcClient;
 
   public ClusterStatements(
-      StatementRegistry registry,
-      QueryLog queryLog,
-      Membership membership,
-      RpcServer rpcServer,
-      RpcClient rpcClient) {
+      StatementRegistry registry, Membership membership, RpcServer rpcServer, RpcClient rpcClient) {
     this.membership = membership;
     this.rpcClient = rpcClient;
     rpcServer.registerMethod(
@@ -73,15 +56,6 @@ public final class ClusterStatements {
         request ->
             StatementList.newBuilder()
                 .addAllStatements(registry.listStatements(decodePrincipal(request)))
-                .build());
-    rpcServer.registerMethod(
-        READ_QUERY_LOG,
-        request ->
-            QueryLogPart.newBuilder()
-                .addAllRows(
-                    Lists.transform(
-                        queryLog.listRows(decodePrincipal(request), request.getMaxRowCount()),
-                        ValueCodec::encodeValues))
                 .build());
     rpcServer.registerMethod(
         CANCEL_STATEMENT,
@@ -105,30 +79,6 @@ public final class ClusterStatements {
         });
     statements.sort(Comparator.comparingLong(StatementInfo::getElapsedMillis).reversed());
     return new Listing(statements, unreachableNodes);
-  }
-
-  /** Returns the rows of all query logs, and one for each node that does not answer. */
-  public List<List<@Nullable Object>> readQueryLog(Principal principal) {
-    Map<String, String> addresses = getAddresses();
-    StatementRequest request =
-        encodeRequest(principal, "").toBuilder()
-            .setMaxRowCount(MAX_LOG_ROW_COUNT / addresses.size())
-            .build();
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    startCalls(addresses, READ_QUERY_LOG, request)
-        .forEach(
-            (name, response) -> {
-              try {
-                rows.addAll(
-                    Lists.transform(
-                        Futures.await(response).getRowsList(), ValueCodec::decodeValues));
-              } catch (LockstepException _) {
-                rows.add(
-                    FinishedStatement.UNREACHABLE_NODE.toRow(
-                        InstantSource.system().instant().truncatedTo(ChronoUnit.MILLIS), name, ""));
-              }
-            });
-    return rows;
   }
 
   private <R> Map<String, CompletableFuture<R>> startCalls(
@@ -156,15 +106,18 @@ public final class ClusterStatements {
             .getValue();
   }
 
-  /** Returns RPC addresses by node name. A starting node is not in its own view yet. */
+  /** Returns the members in no order. A starting node is not in its own view yet. */
+  public static Collection<Member> listMembers(Membership membership) {
+    Map<String, Member> membersByName = new HashMap<>();
+    membership.getView().getMembers().forEach(member -> membersByName.put(member.name(), member));
+    membersByName.put(membership.getSelf().name(), membership.getSelf());
+    return membersByName.values();
+  }
+
+  /** Returns RPC addresses by node name. */
   private Map<String, String> getAddresses() {
-    Map<String, String> addresses = new HashMap<>();
-    membership
-        .getView()
-        .getMembers()
-        .forEach(member -> addresses.put(member.name(), member.rpcAddress()));
-    addresses.put(membership.getSelf().name(), membership.getSelf().rpcAddress());
-    return addresses;
+    return listMembers(membership).stream()
+        .collect(Collectors.toMap(Member::name, Member::rpcAddress));
   }
 
   private static StatementRequest encodeRequest(Principal principal, String id) {

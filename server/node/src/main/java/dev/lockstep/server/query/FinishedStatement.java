@@ -3,8 +3,8 @@ package dev.lockstep.server.query;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.lockstep.cluster.routing.DatasetNames;
-import dev.lockstep.query.QueryLogRows;
 import dev.lockstep.query.QueryStats;
+import dev.lockstep.query.live.LiveTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ record FinishedStatement(
   static final FinishedStatement UNREACHABLE_NODE =
       new FinishedStatement("", "", null, "NODE_UNREACHABLE", 0, 0, 0, null, -1);
 
-  /** Returns the values of {@link QueryLogRows#COLUMNS}. */
+  /** Returns the values of {@link LiveTable#QUERY_LOG}. */
   List<@Nullable Object> toRow(Instant endTime, String nodeName, String redactedSql) {
     return Arrays.<@Nullable Object>asList(
         endTime,

@@ -224,8 +224,10 @@ final class LocalPage implements PageSource {
             .setTimeout(request.timeout())
             .setNow(request.now() != null ? request.now() : baseContext.now())
             .setCancellation(caller.cancellation())
-            .setQueryLog(
-                hasClient() ? executor.recorder.clusterLog().apply(caller.principal()) : List::of)
+            .setLiveRows(
+                hasClient()
+                    ? executor.recorder.systemTables().apply(caller.principal())
+                    : (_, _) -> List.of())
             .setScheduling(tenant, requireNonNull(slot)::yieldIfDue)
             .setFragmentCluster(openFragmentCluster(baseContext.snapshot()))
             .build();

@@ -5,6 +5,7 @@ import dev.lockstep.server.auth.Principal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -62,6 +63,13 @@ public final class QueryLog implements AutoCloseable {
       entries.setRelease((int) (addedCount.getAndIncrement() % RING_CAPACITY), entry);
     }
 
+    Stream<Entry> streamVisible(Principal reader) {
+      return streamNewestFirst()
+          .filter(
+              entry ->
+                  reader.grants().admin() || entry.statement.tokenId().equals(reader.tokenId()));
+    }
+
     Stream<Entry> streamNewestFirst() {
       long count = addedCount.get();
       return LongStream.rangeClosed(1, Math.min(count, RING_CAPACITY))
@@ -102,21 +110,31 @@ public final class QueryLog implements AutoCloseable {
   }
 
   /** Returns the newest entries of each ring. Only an admin gets those of other tokens. */
-  List<List<@Nullable Object>> listRows(Principal reader, int maxRowCount) {
+  public List<List<@Nullable Object>> listRows(Principal reader, int maxRowCount) {
     return Stream.of(fastRing, slowRing)
-        .flatMap(
-            ring ->
-                ring.streamNewestFirst()
-                    .filter(
-                        entry ->
-                            reader.grants().admin()
-                                || entry.statement.tokenId().equals(reader.tokenId()))
-                    .limit(maxRowCount / 2))
-        .map(
-            entry ->
-                entry.statement.toRow(
-                    Instant.ofEpochMilli(entry.endMillis), nodeName, entry.redactSql()))
+        .flatMap(ring -> ring.streamVisible(reader).limit(maxRowCount / 2))
+        .map(this::toRow)
         .toList();
+  }
+
+  public List<List<@Nullable Object>> listSlowestRows(Principal reader, int maxRowCount) {
+    return Stream.of(fastRing, slowRing)
+        .flatMap(ring -> ring.streamVisible(reader))
+        .sorted(Comparator.comparingLong(entry -> -entry.statement.elapsedNanos()))
+        .limit(maxRowCount)
+        .map(this::toRow)
+        .toList();
+  }
+
+  private List<@Nullable Object> toRow(Entry entry) {
+    return entry.statement.toRow(
+        Instant.ofEpochMilli(entry.endMillis), nodeName, entry.redactSql());
+  }
+
+  /** Returns the row that stands for the log of a node that does not answer. */
+  public static List<@Nullable Object> describeUnreachableNode(String nodeName) {
+    return FinishedStatement.UNREACHABLE_NODE.toRow(
+        Instant.ofEpochMilli(InstantSource.system().millis()), nodeName, "");
   }
 
   /** Removes literals from memory, a batch at a time, so that no query waits for all of it. */

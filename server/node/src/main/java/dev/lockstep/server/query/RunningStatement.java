@@ -8,6 +8,8 @@ import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryCancelledException;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
+import dev.lockstep.server.metrics.RequestHistory;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +32,8 @@ final class RunningStatement implements AutoCloseable {
   private final AtomicBoolean isBeingChecked = new AtomicBoolean();
   private volatile String nodeName;
   private volatile String outcome = SUCCESS;
+  private volatile int status = HttpURLConnection.HTTP_OK;
+  private volatile boolean isWrite;
 
   RunningStatement(
       long number,
@@ -81,6 +85,20 @@ final class RunningStatement implements AutoCloseable {
 
   void recordFailure(Exception failure) {
     outcome = describeFailure(failure);
+    status = RequestHistory.getStatus(failure);
+  }
+
+  /** Returns the HTTP status of the outcome. */
+  int getStatus() {
+    return status;
+  }
+
+  void markAsWrite() {
+    isWrite = true;
+  }
+
+  boolean isWrite() {
+    return isWrite;
   }
 
   static String describeFailure(Exception failure) {

@@ -5,6 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.auth.TokenStore;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.server.proto.StatementInfo;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class StatementRegistry implements AutoCloseable {
 
   private final String nodeName;
   private final TokenStore tokens;
+  private final RequestHistory history;
   private final SlowQueryLog slowQueryLog;
   private final Set<RunningStatement> statements = ConcurrentHashMap.newKeySet();
 
@@ -40,7 +42,9 @@ public final class StatementRegistry implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("statement-watchdog").daemon().factory());
 
-  public StatementRegistry(String nodeName, TokenStore tokens, SlowQueryLog slowQueryLog) {
+  public StatementRegistry(
+      String nodeName, TokenStore tokens, RequestHistory history, SlowQueryLog slowQueryLog) {
+    this.history = history;
     this.nodeName = nodeName;
     this.tokens = tokens;
     this.slowQueryLog = slowQueryLog;
@@ -57,6 +61,7 @@ public final class StatementRegistry implements AutoCloseable {
   public <T> T runWrite(
       Caller caller, List<String> sqlTexts, @Nullable Duration timeout, Supplier<T> write) {
     RunningStatement statement = addStatement(caller, sqlTexts, timeout);
+    statement.markAsWrite();
     try (statement) {
       try {
         T result = write.get();
@@ -148,8 +153,16 @@ public final class StatementRegistry implements AutoCloseable {
 
   /** The executing node logs a successful query, because it has the statistics. */
   private void removeStatement(RunningStatement statement) {
-    if (statements.remove(statement) && statement.hasFailed()) {
+    if (!statements.remove(statement)) {
+      return;
+    }
+    if (statement.hasFailed()) {
       slowQueryLog.recordOutcome(statement);
+    }
+    // The HTTP server times its requests itself, from before their admission.
+    if (statement.getCaller().processId() != 0 && !statement.isWrite()) {
+      history.recordOutcome(
+          RequestHistory.Kind.QUERY, statement.getStatus(), statement.getElapsedTime().toNanos());
     }
   }
 

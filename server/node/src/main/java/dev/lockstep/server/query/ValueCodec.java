@@ -22,7 +22,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A binary encoding of parameters and rows that restores the Java type of each value. */
-final class ValueCodec {
+public final class ValueCodec {
   /** The ordinal precedes each value. */
   private enum Tag {
     NULL,
@@ -52,7 +52,7 @@ final class ValueCodec {
 
   private ValueCodec() {}
 
-  static ByteString encodeValues(Collection<?> values) {
+  public static ByteString encodeValues(Collection<?> values) {
     ByteString.Output bytes = ByteString.newOutput(BUFFER_BYTES);
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
     try {
@@ -64,7 +64,7 @@ final class ValueCodec {
     return bytes.toByteString();
   }
 
-  static List<@Nullable Object> decodeValues(ByteString bytes) {
+  public static List<@Nullable Object> decodeValues(ByteString bytes) {
     try {
       return readValues(bytes.newCodedInput());
     } catch (IOException e) {

@@ -408,6 +408,34 @@ paths:
             application/x-ndjson:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/system/{table}:
+    get:
+      operationId: readSystemTable
+      summary: Read a system table without SQL, and so without waiting behind queries.
+      parameters:
+        - name: table
+          in: path
+          required: true
+          schema:
+            type: string
+            enum: [nodes, request_history, query_log, commits, table_storage, shards, maintenance_jobs]
+        - {name: slowest, in: query, schema: {type: integer}, description: Keeps this many of the slowest rows of query_log.}
+        - {name: start_ms, in: query, schema: {type: integer}, description: Keeps the rows of request_history from this Unix time on.}
+        - {name: sizes, in: query, schema: {type: boolean}, description: "With false, the sizes in table_storage are null, which is faster."}
+      responses:
+        "200":
+          description: The rows that the token may see.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, columns, rows]
+                additionalProperties: false
+                properties:
+                  time: {type: string, description: The node's clock.}
+                  columns: {type: array, items: {type: string}}
+                  rows: {type: array, items: {type: array}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets:
     get:
       operationId: listDatasets

@@ -17,6 +17,7 @@ import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.server.TestCluster;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.query.SlowQueryLog;
 import dev.lockstep.server.query.StatementRegistry;
@@ -132,7 +133,8 @@ class RevocationFaultTest {
     Caller admin = createCaller(ADMIN);
     catalogGate = new CountDownLatch(1);
     try (var registry =
-        new StatementRegistry("node", node, new SlowQueryLog(Duration.ofHours(1)))) {
+        new StatementRegistry(
+            "node", node, new RequestHistory(), new SlowQueryLog(Duration.ofHours(1)))) {
       var _ = registry.registerQuery(admin, "SELECT 1", null);
       var _ = registry.registerQuery(tenant, "SELECT 1", null);
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses session and transaction statements. The SQL of queries and writes is parsed elsewhere. */
 public final class CommandParser {
   private static final String[] ENGINE_SHOW_STATEMENTS = {
-    "SHOW TABLES", "SHOW ALL TABLES", "SHOW SCHEMAS", "SHOW DATABASES"
+    "SHOW TABLES", "SHOW ALL TABLES", "SHOW SCHEMAS", "SHOW DATABASES", "SHOW CREATE"
   };
   private static final List<String> ISOLATION_LEVELS =
       List.of("SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED", "READ UNCOMMITTED");

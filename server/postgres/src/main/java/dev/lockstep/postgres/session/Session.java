@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.session;
 
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.ConnectionFailure;
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.wire.PostgresException;
 import dev.lockstep.postgres.wire.SqlState;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.server.service.Admission;
 import dev.lockstep.server.service.SqlCost;
 import dev.lockstep.server.service.WriteTimeouts;
@@ -178,10 +178,7 @@ public final class Session implements AutoCloseable {
       action.run();
       return true;
     } catch (RuntimeException e) {
-      status =
-          e instanceof LockstepException error
-              ? error.getCode().getHttpStatus()
-              : HttpURLConnection.HTTP_BAD_REQUEST;
+      status = RequestHistory.getStatus(e);
       failTransaction(e);
       return false;
     } finally {

@@ -17,6 +17,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.server.NodeServices;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.server.query.Page;
 import dev.lockstep.server.query.ReadSource;
 import dev.lockstep.transaction.Transaction;
@@ -424,11 +425,7 @@ final class TransactionBlock {
           transaction.discardSourceReads();
         }
         String message = settings.getValue(Setting.COMMIT_MESSAGE);
-        settings.recordVersion(
-            Setting.COMMITTED_VERSION,
-            keyedWrites == null
-                ? transaction.commit(message)
-                : keyedWrites.commit(message, hasQueried));
+        settings.recordVersion(Setting.COMMITTED_VERSION, commitWrites(transaction, message));
       } else if (version.getReplayedKey() != null) {
         checkReadNothing(version.getReplayedKey());
       }
@@ -436,6 +433,13 @@ final class TransactionBlock {
     } finally {
       endTransaction(isCommitted);
     }
+  }
+
+  private long commitWrites(Transaction current, String message) {
+    KeyedWrites keyed = keyedWrites;
+    RequestHistory history = services.metrics().getHistory();
+    return history.timeCommit(
+        () -> keyed == null ? current.commit(message) : keyed.commit(message, hasQueried));
   }
 
   /** A transaction that was taken for a retry, and was none, has read an outdated version. */

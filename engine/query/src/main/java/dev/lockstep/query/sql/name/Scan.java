@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * One reference to a table or view.
  *
  * @param dataset null if the name is unqualified
- * @param describe whether the statement wants the list of columns instead of the rows
  * @param columnNames the normalized names that the statement may read; null if it may read any
  * @param keyQualifiers the normalized names that an implied join key takes for a FROM item
  * @param requiredColumns the normalized names that an implied join key takes for this one's columns
@@ -25,12 +24,19 @@ import org.jspecify.annotations.Nullable;
 public record Scan(
     @Nullable String dataset,
     String name,
-    boolean describe,
+    Subject subject,
     @Nullable Set<String> columnNames,
     Condition condition,
     Set<String> keyQualifiers,
     Set<String> requiredColumns,
     boolean isUnused) {
+  /** What the statement reads of the relation. */
+  public enum Subject {
+    ROWS,
+    COLUMNS,
+    DEFINITION
+  }
+
   public static final String CATALOG_NAME = "lockstep";
 
   /**

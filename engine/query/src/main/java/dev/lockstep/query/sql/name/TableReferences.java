@@ -35,7 +35,7 @@ public final class TableReferences {
       ObjectNode node,
       @Nullable String dataset,
       String name,
-      boolean describe,
+      Scan.Subject subject,
       Set<String> requiredColumns) {}
 
   private record Cte(String generatedName, JsonNode definition, List<JsonNode> uses) {}
@@ -173,11 +173,11 @@ public final class TableReferences {
       relations.add(object);
     }
     if (Ast.hasType(node, "BASE_TABLE")) {
-      rewriteTable((ObjectNode) node, scope, false);
+      rewriteTable((ObjectNode) node, scope, Scan.Subject.ROWS);
     } else if (Ast.hasType(node, "SHOW_REF") && ShowStatements.isTableDescription(node)) {
       ((ObjectNode) node)
           .set("qualified_name", node.path("query").path("from_table").path("qualified_name"));
-      rewriteTable((ObjectNode) node, Map.of(), true);
+      rewriteTable((ObjectNode) node, Map.of(), ShowStatements.getSubject(node));
     } else {
       node.valueStream().filter(child -> !child.has("map")).forEach(child -> rewrite(child, scope));
     }
@@ -225,7 +225,7 @@ public final class TableReferences {
         });
   }
 
-  private void rewriteTable(ObjectNode node, Map<String, Cte> scope, boolean describe) {
+  private void rewriteTable(ObjectNode node, Map<String, Cte> scope, Scan.Subject subject) {
     List<String> path = Ast.getTexts(node.path("qualified_name").path("path"));
     String name = path.getLast();
     String dataset = path.size() > 1 ? path.get(path.size() - 2) : null;
@@ -263,8 +263,8 @@ public final class TableReferences {
     int scanIndex = references.size();
     references.add(
         isStandIn
-            ? new Reference(node, null, path.getFirst(), describe, new HashSet<>())
-            : new Reference(node, dataset, name, describe, new HashSet<>()));
+            ? new Reference(node, null, path.getFirst(), subject, new HashSet<>())
+            : new Reference(node, dataset, name, subject, new HashSet<>()));
     RowCounts counts = rowCounts; // The cached template must not retain the syntax tree.
     Ast.replaceWithTable(
         node,

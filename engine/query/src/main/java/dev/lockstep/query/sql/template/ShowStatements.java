@@ -2,15 +2,47 @@ package dev.lockstep.query.sql.template;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.query.sql.name.Scan;
 import dev.lockstep.query.sql.syntax.Ast;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.lexer.Lexer;
+import dev.lockstep.sql.lexer.Token;
+import java.util.List;
 import java.util.Set;
 
 /** Answers SHOW from {@code information_schema}, since DuckDB's catalog holds no user table. */
 public final class ShowStatements {
+  private static final String DEFINITION_FIELD = "shows_definition";
+
   private ShowStatements() {}
+
+  /** Like {@link Ast#parse}. DuckDB lacks SHOW CREATE TABLE, which becomes a marked DESCRIBE. */
+  static ObjectNode parseQuery(Execution execution, String sql) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    if (tokens.size() < 4 || !tokens.get(0).matches("SHOW") || !tokens.get(1).matches("CREATE")) {
+      return Ast.parse(execution, sql);
+    }
+    Token kind = tokens.get(tokens.get(2).matches("MATERIALIZED") ? 3 : 2);
+    if (kind.matches("TABLE") || kind.matches("VIEW")) {
+      int nameOffset = kind.getEndOffset();
+      // The padding keeps the positions in error messages.
+      ObjectNode query =
+          Ast.parse(execution, Strings.padEnd("DESC", nameOffset, ' ') + sql.substring(nameOffset));
+      if (query.path("from_table") instanceof ObjectNode show && isTableDescription(show)) {
+        show.put(DEFINITION_FIELD, true);
+        return query;
+      }
+    }
+    throw Ast.createError("expected SHOW CREATE TABLE or SHOW CREATE VIEW, and one name");
+  }
+
+  /** Returns the subject of a statement for which {@link #isTableDescription} holds. */
+  public static Scan.Subject getSubject(JsonNode show) {
+    return show.has(DEFINITION_FIELD) ? Scan.Subject.DEFINITION : Scan.Subject.COLUMNS;
+  }
 
   /**
    * Returns whether {@code show} is {@code DESCRIBE table}, as opposed to {@code DESCRIBE query}.
@@ -55,7 +87,7 @@ public final class ShowStatements {
       case "databases" -> "SELECT current_database() AS database_name";
       default ->
           throw Ast.createError(
-              "SHOW %s is not supported; use SHOW SCHEMAS, SHOW TABLES or DESCRIBE"
+              "SHOW %s is not supported; use SHOW SCHEMAS, SHOW TABLES, SHOW CREATE TABLE or DESCRIBE"
                   .formatted(subject));
     };
   }

@@ -188,7 +188,7 @@ public final class StatementParser {
 
   private Template compileTemplate(
       Execution execution, String sql, String key, List<Literal> literals) {
-    ObjectNode query = Ast.parse(execution, sql);
+    ObjectNode query = ShowStatements.parseQuery(execution, sql);
     Rewrites.ALL.forEach(rewrite -> rewrite.checkSyntax(sql, query));
     Slots slots = new Slots();
     Optional<ObjectNode> generalized =

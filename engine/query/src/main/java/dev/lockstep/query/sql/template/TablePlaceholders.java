@@ -148,7 +148,7 @@ final class TablePlaceholders {
               : new Scan(
                   restoreName(scan.dataset()),
                   restoreName(scan.name()),
-                  scan.describe(),
+                  scan.subject(),
                   scan.columnNames(),
                   scan.condition(),
                   scan.keyQualifiers(),

@@ -72,7 +72,7 @@ public final class TemplateCompiler {
                     new Scan(
                         table.dataset(),
                         table.name(),
-                        table.describe(),
+                        table.subject(),
                         references.findColumnNames(table.node(), usage),
                         pushdown.getCondition(table.node()),
                         references.getKeyQualifiers(),
