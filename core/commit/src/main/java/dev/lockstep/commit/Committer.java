@@ -25,12 +25,18 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ColumnHashes;
+import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -310,11 +316,26 @@ public final class Committer {
 
   /** The exact check reads the attempt's staged files. */
   private ConflictChecker translateFailures(Attempt attempt, ConflictChecker checker) {
-    return (changeSet, validatedVersion, snapshot) -> {
-      try {
-        return checker.findConflict(changeSet, validatedVersion, snapshot);
-      } catch (LockstepException e) {
-        throw translateFailure(attempt, e);
+    return new ConflictChecker() {
+      @Override
+      public Optional<String> findConflict(
+          ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
+        try {
+          return checker.findConflict(changeSet, validatedVersion, snapshot);
+        } catch (LockstepException e) {
+          throw translateFailure(attempt, e);
+        }
+      }
+
+      @Override
+      public Map<Integer, ColumnHashes> hashWrittenValues(ChangeSet changeSet) {
+        return checker.hashWrittenValues(changeSet);
+      }
+
+      @Override
+      public Map<Long, KeyHashes> hashReadKeys(
+          List<TableRead> reads, long version, long maxRowCount) {
+        return checker.hashReadKeys(reads, version, maxRowCount);
       }
     };
   }

@@ -9,6 +9,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LoadMemory;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.ColumnHashes;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
@@ -39,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -91,6 +93,7 @@ public final class Stager {
   private final LongPredicate packReservation;
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
   private final Map<FileLocation, byte[]> retainedUploads = new HashMap<>();
+  private final Map<FileLocation, ColumnHashes> lookupHashes = new ConcurrentHashMap<>();
   private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
@@ -256,7 +259,9 @@ public final class Stager {
           encoder ->
               encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
-    return new StagedFile(stageFile(schema, rowCount, /* isFinal= */ false, writer), keyHashes);
+    DataFile file = stageFile(schema, rowCount, /* isFinal= */ false, writer);
+    order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
+    return new StagedFile(file, keyHashes);
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -341,8 +346,9 @@ public final class Stager {
     TableSchema schema = order.schema();
     Optional<KeyHashes> keyHashes = new PrimaryKey(schema).hashKeys(rows);
     List<@Nullable Object[]> ordered = order.sortRows(rows);
-    return new StagedFile(
-        stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(ordered)), keyHashes);
+    DataFile file = stageFile(schema, rows.size(), encoder -> encoder.writeRowGroup(ordered));
+    order.hashRows(rows).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
+    return new StagedFile(file, keyHashes);
   }
 
   /** Stages the next row groups as one file, of which only one row group is on the heap. */
@@ -458,6 +464,11 @@ public final class Stager {
    */
   public synchronized Map<FileLocation, byte[]> getPackedFiles() {
     return ImmutableMap.copyOf(packedFiles);
+  }
+
+  /** Returns the values of one column for the files that have few of them. */
+  public Map<FileLocation, ColumnHashes> getLookupHashes() {
+    return Map.copyOf(lookupHashes);
   }
 
   /**

@@ -1,12 +1,17 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.format.change.ColumnHashes;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.RowOrder;
-import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,11 +21,20 @@ import org.jspecify.annotations.Nullable;
  * The order of a staged file of one row group. It is the one that compaction will give the rows,
  * which is cheapest to establish while they fit the processor's cache. See journal/row-cost.md.
  *
- * @param lookupColumnId asked only for a large file of a table without clustering or primary key
+ * @param lookupColumnId not asked for a small file, or for a table with clustering
  */
 record StagingOrder(TableSchema schema, Supplier<Optional<Integer>> lookupColumnId) {
   /** A query reads a smaller file whole in any order. */
   private static final int MIN_SORTED_ROW_COUNT = 2_048;
+
+  /** A smaller file is not worth a lookup of the table's policies. */
+  private static final int MIN_LOOKUP_ROW_COUNT = 128;
+
+  private static final Set<TypeKind> HASHED_KINDS =
+      EnumSet.of(
+          TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.UUID, TypeKind.VARCHAR);
+
+  private static final int MAX_HASHED_VALUE_COUNT = 2_048;
 
   /** Returns no column if a file of {@code rowCount} rows keeps the order of its input. */
   List<Column> listColumns(int rowCount) {
@@ -38,6 +52,41 @@ record StagingOrder(TableSchema schema, Supplier<Optional<Integer>> lookupColumn
         .orElse(List.of());
   }
 
+  Optional<ColumnHashes> hashBuffers(List<ColumnBuffer> buffers) {
+    return hashLookupValues(
+        buffers.getFirst().getRowCount(), column -> buffers.get(schema.columns().indexOf(column)));
+  }
+
+  Optional<ColumnHashes> hashRows(List<@Nullable Object[]> rows) {
+    return hashLookupValues(rows.size(), column -> copyColumn(rows, column));
+  }
+
+  /**
+   * Hashes the values of the column that deletes and reads most likely fix. Returns empty if there
+   * are too many, or one that the file's bounds show as well.
+   */
+  private Optional<ColumnHashes> hashLookupValues(
+      int rowCount, Function<Column, ColumnBuffer> columns) {
+    Optional<Integer> columnId = schema.clustering().stream().findFirst();
+    if (columnId.isEmpty() && rowCount >= MIN_LOOKUP_ROW_COUNT) {
+      columnId = lookupColumnId.get();
+    }
+    Column column = columnId.flatMap(schema::findColumn).orElse(schema.columns().getFirst());
+    if (!HASHED_KINDS.contains(column.type().kind())) {
+      return Optional.empty();
+    }
+    return columns
+        .apply(column)
+        .findDistinctValues(MAX_HASHED_VALUE_COUNT)
+        .filter(values -> values.getValueCount() > 1)
+        .flatMap(
+            values ->
+                KeyHashes.of(
+                    IntStream.range(0, values.getValueCount())
+                        .map(index -> KeyHashes.hashKey(List.of(values.getValue(index))))))
+        .map(hashes -> new ColumnHashes(column.id(), hashes));
+  }
+
   void sortBuffers(List<ColumnBuffer> buffers, RowOrder order) {
     order.sortRows(
         listColumns(order.getRows().length).stream()
@@ -46,14 +95,16 @@ record StagingOrder(TableSchema schema, Supplier<Optional<Integer>> lookupColumn
             .toList());
   }
 
+  private ColumnBuffer copyColumn(List<@Nullable Object[]> rows, Column column) {
+    int index = schema.columns().indexOf(column);
+    ColumnBuffer values = new ColumnBuffer(column, rows.size());
+    rows.forEach(row -> values.addObject(row[index]));
+    return values;
+  }
+
   List<@Nullable Object[]> sortRows(List<@Nullable Object[]> rows) {
-    List<ColumnBuffer> keys = new ArrayList<>();
-    for (Column column : listColumns(rows.size())) {
-      int index = schema.columns().indexOf(column);
-      ColumnBuffer values = new ColumnBuffer(column, rows.size());
-      rows.forEach(row -> values.addObject(row[index]));
-      keys.add(values);
-    }
+    List<ColumnBuffer> keys =
+        listColumns(rows.size()).stream().map(column -> copyColumn(rows, column)).toList();
     if (keys.isEmpty()) {
       return rows;
     }

@@ -38,6 +38,9 @@ public interface InternalSession extends AutoCloseable {
    */
   String bindTable(Table table, Filter filter);
 
+  /** Opens exactly the live rows that satisfy {@code filter}. The caller closes the source. */
+  BatchSource openTable(Table table, List<Column> columns, Filter filter);
+
   /**
    * Returns the live rows of {@code table}, except some that are live in the same file of {@code
    * other}. The reverse call omits the same rows.

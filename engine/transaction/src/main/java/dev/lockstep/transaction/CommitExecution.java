@@ -242,13 +242,15 @@ final class CommitExecution {
   }
 
   private Workspace executeOperations(Attempt attempt, MemoryBudget.Lease packMemory) {
+    DeferredUploads uploads =
+        new DeferredUploads(dependencies.store(), dependencies.config().scheduler(), packMemory);
     Workspace workspace =
         new Workspace(
             dependencies.engine(),
             request.rights(),
             baseVersion,
             this::getSnapshot,
-            () -> dependencies.createStager(attempt.getStagingPrefix(), packMemory),
+            () -> dependencies.createStager(uploads, attempt.getStagingPrefix(), packMemory),
             cachedTables);
     workspace.setCancellation(cancellation);
     OperationExecutor executor =
@@ -262,6 +264,12 @@ final class CommitExecution {
     rowCounts.clear();
     try (var _ = executor.openPrefetcher(request.operations())) {
       for (Operation operation : request.operations()) {
+        // Any other operation may read the files of this commit.
+        if (operation instanceof Operation.Append || operation instanceof Operation.Upsert) {
+          uploads.startDeferring();
+        } else {
+          uploads.awaitUploads();
+        }
         try {
           rowCounts.add(executor.execute(operation));
         } catch (LockstepException e) {
@@ -273,6 +281,7 @@ final class CommitExecution {
         declareReads(executor, readIndexes.get((long) rowCounts.size()));
       }
     }
+    uploads.awaitUploads();
     skippedRowCount = workspace.getSkippedRowCount();
     return workspace;
   }

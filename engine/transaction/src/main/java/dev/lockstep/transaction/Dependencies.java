@@ -34,8 +34,13 @@ record Dependencies(
     LookupKeys lookupKeys) {
   /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
   Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
+    return createStager(store, prefix, packMemory);
+  }
+
+  Stager createStager(
+      ObjectStore stagingStore, StagingPrefix prefix, MemoryBudget.Lease packMemory) {
     return new Stager(
-        store,
+        stagingStore,
         prefix,
         config.scratchDirectory(),
         config.scheduler().getRandom(),
@@ -53,7 +58,8 @@ record Dependencies(
         attempt,
         changeSet,
         stager.sealPack(attempt.signChangeSet(changeSet)),
-        new ExactConflictChecker(engine, resolver, packedFiles, config.scheduler()),
+        new ExactConflictChecker(
+            engine, resolver, packedFiles, stager.getLookupHashes(), config.scheduler()),
         recording);
   }
 

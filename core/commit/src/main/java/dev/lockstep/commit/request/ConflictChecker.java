@@ -1,7 +1,12 @@
 package dev.lockstep.commit.request;
 
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ColumnHashes;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.root.Snapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -23,4 +28,18 @@ public interface ConflictChecker {
    * @return a message that names the table and the conflicting version, or empty
    */
   Optional<String> findConflict(ChangeSet changeSet, long validatedVersion, Snapshot snapshot);
+
+  /** Returns the hashes of one column for some writes of {@code changeSet}, by change index. */
+  default Map<Integer, ColumnHashes> hashWrittenValues(ChangeSet changeSet) {
+    return Map.of();
+  }
+
+  /**
+   * Returns, by table id, hashes that cover the primary keys of all rows that match the predicates
+   * of {@code reads} at {@code version}. It omits tables without a key, with too many matches, or
+   * with more than {@code maxRowCount} rows.
+   */
+  default Map<Long, KeyHashes> hashReadKeys(List<TableRead> reads, long version, long maxRowCount) {
+    return Map.of();
+  }
 }

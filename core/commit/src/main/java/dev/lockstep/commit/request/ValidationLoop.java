@@ -1,11 +1,14 @@
 package dev.lockstep.commit.request;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequestOrBuilder;
+import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
@@ -13,13 +16,18 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Submits a change set, and runs the exact conflict check each time the sequencer asks for it. Each
@@ -27,6 +35,15 @@ import java.util.function.Function;
  */
 public final class ValidationLoop {
   private static final int MAX_VALIDATION_COUNT = 12;
+
+  /** After it, only the first {@link #MIN_VALIDATION_COUNT} exact checks may start. */
+  private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The check of an old base can take long, and the next covers the commits made meanwhile. */
+  private static final int MIN_VALIDATION_COUNT = 3;
+
+  /** One column of this many rows is scanned in about 0.1 s. */
+  private static final long MAX_EAGER_ROW_COUNT = 16_000_000;
 
   /** A request has at most 64 MiB, and a sequencer holds many copies of its change set. */
   public static final long MAX_CHANGE_SET_BYTES =
@@ -68,6 +85,7 @@ public final class ValidationLoop {
     if (sizeError.isPresent()) {
       return discardAttempt(attempt, ErrorCode.LIMIT_EXCEEDED, sizeError.get());
     }
+    new ScreenHints(checker.hashWrittenValues(changeSet), Map.of()).addToRequest(submit);
     if (dataPack instanceof DataPackState.Attached(ByteString files, _)) {
       submit.setDataPack(files);
     } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload, _)) {
@@ -92,31 +110,73 @@ public final class ValidationLoop {
   private SequencerResponse sendUntilDecided(
       SubmitRequest.Builder submit, ChangeSet changeSet, ConflictChecker checker) {
     AttemptReference attempt = submit.getAttempt();
-    for (int validationCount = 0; validationCount < MAX_VALIDATION_COUNT; validationCount++) {
+    Deadline deadline = Deadline.createAfter(scheduler, VALIDATION_TIMEOUT);
+    int validationCount = 0;
+    for (int roundCount = 0; ; roundCount++) {
       CommitTimer.enterStage(CommitTimer.Stage.PUBLISH);
       SequencerResponse response = sequencer.apply(SequencerRequest.newBuilder().setSubmit(submit));
       if (!response.hasNeedsValidation()) {
         return response;
       }
+      if (validationCount == MAX_VALIDATION_COUNT
+          || (validationCount >= MIN_VALIDATION_COUNT && deadline.hasPassed())) {
+        return discardAttempt(
+            attempt,
+            ErrorCode.OVERLOADED,
+            "the tables kept changing during %d conflict checks; retry later"
+                .formatted(validationCount));
+      }
       CommitTimer.enterStage(CommitTimer.Stage.VALIDATE);
-      RootPointer pointer = RootPointer.fromBytes(response.getNeedsValidation());
+      ChangeSet undecided = keepRowReads(changeSet, response.getUndecidedTableIdsList());
       try {
+        // An exact check is often cheaper than the scan of a large table, unless it is repeated.
+        if (roundCount <= 1
+            && addReadKeys(
+                submit,
+                changeSet,
+                undecided,
+                checker,
+                roundCount == 0 ? MAX_EAGER_ROW_COUNT : Long.MAX_VALUE)) {
+          continue;
+        }
+        RootPointer pointer = RootPointer.fromBytes(response.getNeedsValidation());
         checker
-            .findConflict(
-                keepRowReads(changeSet, response.getUndecidedTableIdsList()),
-                getCheckedVersion(submit),
-                Snapshot.open(nodeReader, pointer))
+            .findConflict(undecided, getCheckedVersion(submit), Snapshot.open(nodeReader, pointer))
             .ifPresent(submit::setConflictMessage);
+        submit.setValidatedVersion(pointer.version());
+        validationCount++;
       } catch (LockstepException e) {
         return discardAttempt(attempt, e.getCode(), e.getMessage());
       }
-      submit.setValidatedVersion(pointer.version());
     }
-    return discardAttempt(
-        attempt,
-        ErrorCode.OVERLOADED,
-        "the tables kept changing during MAX_VALIDATION_COUNT=%d conflict checks; retry later"
-            .formatted(MAX_VALIDATION_COUNT));
+  }
+
+  /**
+   * Adds the keys of all predicate reads, because later commits may write any of their tables.
+   * Returns whether that may decide a read of {@code undecided}.
+   */
+  private static boolean addReadKeys(
+      SubmitRequest.Builder submit,
+      ChangeSet changeSet,
+      ChangeSet undecided,
+      ConflictChecker checker,
+      long maxRowCount) {
+    Set<Long> hashedIds =
+        submit.getReadKeysList().stream().map(SubmitRequest.ReadKeys::getTableId).collect(toSet());
+    Predicate<TableRead> lacksKeys =
+        read -> !read.predicates().isEmpty() && !hashedIds.contains(read.target().tableId());
+    List<TableRead> undecidedReads =
+        undecided.readSet().reads().stream().filter(lacksKeys).toList();
+    if (undecidedReads.isEmpty()) {
+      return false;
+    }
+    Map<Long, KeyHashes> readKeys =
+        checker.hashReadKeys(
+            changeSet.readSet().reads().stream().filter(lacksKeys).toList(),
+            submit.getValidatedVersion(),
+            maxRowCount);
+    new ScreenHints(Map.of(), readKeys).addToRequest(submit);
+    return undecidedReads.stream().anyMatch(read -> readKeys.containsKey(read.target().tableId()));
   }
 
   /** Keeps the row reads of {@code tableIds}. Other tables remain read for their definitions. */

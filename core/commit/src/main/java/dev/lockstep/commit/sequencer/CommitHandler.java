@@ -7,6 +7,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.commit.request.ValidationLoop;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.intent.IntentTable;
@@ -185,7 +186,7 @@ final class CommitHandler {
         && request.getValidatedVersion() == changeSet.readSet().baseVersion()) {
       throttle.checkWrite(published, changeSet);
     }
-    return screen.createProbes(published, changeSet).orElse(null);
+    return screen.createProbes(published, changeSet, ScreenHints.ofReads(request)).orElse(null);
   }
 
   private SequencerResponse submitCommit(
@@ -242,7 +243,8 @@ final class CommitHandler {
         digester.createWrites(
             Snapshot.open(nodeCache, publisher.getPublishedPointer()),
             changeSet,
-            probes == null ? List.of() : probes);
+            probes == null ? List.of() : probes,
+            ScreenHints.fromRequest(request));
     PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.

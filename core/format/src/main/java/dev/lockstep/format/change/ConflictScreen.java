@@ -25,13 +25,35 @@ public final class ConflictScreen {
   /** Returns false only if {@code change} cannot have touched a row that {@code read} covers. */
   public static boolean mayConflict(
       TableRead read, List<Change.WriteRows> writes, List<Integer> primaryKey, TableChange change) {
+    return mayConflict(read, null, writes, primaryKey, change, WriteHashes.UNKNOWN);
+  }
+
+  /**
+   * Like the other overload, but assumes that no earlier change conflicts.
+   *
+   * @param readKeys covers the keys of the rows that matched the predicates before {@code change}
+   */
+  public static boolean mayConflict(
+      TableRead read,
+      @Nullable KeyHashes readKeys,
+      List<Change.WriteRows> writes,
+      List<Integer> primaryKey,
+      TableChange change,
+      WriteHashes changeHashes) {
+    boolean mayRemoveReadKey = !primaryKey.isEmpty() && mayIntersect(readKeys, change.keyHashes());
     if (primaryKey.isEmpty() && findRepeatedImport(read, writes, change).isPresent()) {
       return true;
     }
     for (FileEntry entry : change.entries()) {
       if (read.predicates().stream()
           .anyMatch(
-              predicate -> mayChangeMatchingRow(predicate.filter(), primaryKey, entry.content()))) {
+              predicate ->
+                  mayChangeMatchingRow(
+                      predicate.filter(),
+                      primaryKey,
+                      entry.content(),
+                      changeHashes.values(),
+                      mayRemoveReadKey))) {
         return true;
       }
       if (read.readsWrittenKeys()
@@ -40,7 +62,12 @@ public final class ConflictScreen {
               .anyMatch(
                   write ->
                       mayChangeWrittenKey(
-                          write, primaryKey, entry.content(), change.keyHashes()))) {
+                          write,
+                          primaryKey,
+                          entry.content(),
+                          entry.content().findFile().isPresent()
+                              ? change.keyHashes()
+                              : changeHashes.deletedKeys()))) {
         return true;
       }
     }
@@ -68,10 +95,21 @@ public final class ConflictScreen {
   }
 
   private static boolean mayChangeMatchingRow(
-      Filter filter, List<Integer> primaryKey, EntryContent other) {
+      Filter filter,
+      List<Integer> primaryKey,
+      EntryContent other,
+      @Nullable ColumnHashes otherValues,
+      boolean mayRemoveReadKey) {
+    if (other.isDelete()) {
+      return other.mayMatch(filter);
+    }
     // An upsert also removes the previous row of its key, whose other columns are unknown here.
-    boolean upsert = !primaryKey.isEmpty() && !other.isDelete();
-    return other.mayMatch(upsert ? filter.restrictTo(primaryKey) : filter);
+    return (mayRemoveReadKey && other.mayMatch(filter.restrictTo(primaryKey)))
+        || (other.mayMatch(filter) && (otherValues == null || otherValues.mayMatch(filter)));
+  }
+
+  private static boolean mayIntersect(@Nullable KeyHashes left, @Nullable KeyHashes right) {
+    return left == null || right == null || left.intersects(right);
   }
 
   private static boolean mayChangeWrittenKey(
@@ -79,15 +117,9 @@ public final class ConflictScreen {
       List<Integer> primaryKey,
       EntryContent other,
       @Nullable KeyHashes otherHashes) {
-    KeyHashes hashes = write.keyHashes();
-    if (other.findFile().isPresent()
-        && hashes != null
-        && otherHashes != null
-        && !hashes.intersects(otherHashes)) {
-      return false;
-    }
-    return write.contents().stream()
-        .flatMap(content -> content.findFile().stream())
-        .anyMatch(file -> other.mayMatch(file.bounds().toFilter(primaryKey)));
+    return mayIntersect(write.keyHashes(), otherHashes)
+        && write.contents().stream()
+            .flatMap(content -> content.findFile().stream())
+            .anyMatch(file -> other.mayMatch(file.bounds().toFilter(primaryKey)));
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ReadDigest {
-  private record ColumnHashes(int columnId, @Nullable KeyHashes hashes) {}
+  private record AllowedValues(int columnId, @Nullable KeyHashes hashes) {}
 
   private final long tableId;
   private final Filter rows;
@@ -27,7 +27,7 @@ public final class ReadDigest {
   private final @Nullable KeyHashes keyHashes;
 
   /** For the column of the last lookup. */
-  private volatile @Nullable ColumnHashes valueHashes;
+  private volatile @Nullable AllowedValues valueHashes;
 
   private ReadDigest(long tableId, Filter rows, @Nullable KeyHashes keyHashes) {
     this.tableId = tableId;
@@ -84,9 +84,9 @@ public final class ReadDigest {
   }
 
   @Nullable KeyHashes getValueHashes(int columnId) {
-    ColumnHashes known = valueHashes;
+    AllowedValues known = valueHashes;
     if (known == null || known.columnId != columnId) {
-      known = new ColumnHashes(columnId, ValueHashes.findHashes(rows, columnId).orElse(null));
+      known = new AllowedValues(columnId, ValueHashes.findHashes(rows, columnId).orElse(null));
       valueHashes = known;
     }
     return known.hashes;

@@ -24,6 +24,7 @@ public final class RecordedChange {
   private final long version;
   private final long termCount;
   private final long heapBytes;
+  private final WriteHashes hashes;
 
   // At least one of these is not null.
   private final byte @Nullable [] encodedRows;
@@ -33,11 +34,13 @@ public final class RecordedChange {
       long version,
       long termCount,
       long heapBytes,
+      WriteHashes hashes,
       byte @Nullable [] encodedRows,
       @Nullable TableChange change) {
     this.version = version;
     this.termCount = termCount;
     this.heapBytes = heapBytes;
+    this.hashes = hashes;
     this.encodedRows = encodedRows;
     this.change = change;
   }
@@ -46,14 +49,14 @@ public final class RecordedChange {
    * Records {@code rows} at version 0. Few such changes are ever read, so a small one stays encoded
    * until then, as one object for the collector instead of dozens. See journal/heap-growth.md.
    */
-  public static RecordedChange createUnversioned(Change.WriteRows rows) {
-    RecordedChange decoded = create(toTableChange(0, rows));
+  public static RecordedChange createUnversioned(Change.WriteRows rows, WriteHashes hashes) {
+    RecordedChange decoded = create(toTableChange(0, rows), hashes);
     if (decoded.heapBytes > MAX_ENCODED_HEAP_BYTES) {
       return decoded;
     }
     byte[] encodedRows = ChangeCodec.encode(rows).toByteArray();
     return new RecordedChange(
-        0, decoded.termCount, decoded.heapBytes + encodedRows.length, encodedRows, null);
+        0, decoded.termCount, decoded.heapBytes + encodedRows.length, hashes, encodedRows, null);
   }
 
   /** Conflict checks use only the content of an entry. */
@@ -66,10 +69,15 @@ public final class RecordedChange {
   }
 
   public static RecordedChange create(TableChange change) {
+    return create(change, WriteHashes.UNKNOWN);
+  }
+
+  private static RecordedChange create(TableChange change, WriteHashes writeHashes) {
     KeyHashes hashes = change.keyHashes();
     long termCount = 0;
     long heapBytes =
-        HEAP_BYTES_PER_ENTRY * Math.max(1L, change.entries().size())
+        writeHashes.getHeapBytes()
+            + HEAP_BYTES_PER_ENTRY * Math.max(1L, change.entries().size())
             + (hashes == null ? 0 : (long) Integer.BYTES * hashes.countHashes());
     for (FileEntry entry : change.entries()) {
       switch (entry.content()) {
@@ -87,7 +95,7 @@ public final class RecordedChange {
         }
       }
     }
-    return new RecordedChange(change.version(), termCount, heapBytes, null, change);
+    return new RecordedChange(change.version(), termCount, heapBytes, writeHashes, null, change);
   }
 
   public RecordedChange withVersion(long newVersion) {
@@ -96,6 +104,7 @@ public final class RecordedChange {
         newVersion,
         termCount,
         heapBytes,
+        hashes,
         encodedRows,
         decoded == null
             ? null
@@ -111,6 +120,10 @@ public final class RecordedChange {
       change = decoded;
     }
     return decoded;
+  }
+
+  public WriteHashes getHashes() {
+    return hashes;
   }
 
   public long getVersion() {

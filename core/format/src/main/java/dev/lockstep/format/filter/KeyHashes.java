@@ -22,6 +22,9 @@ public final class KeyHashes {
    */
   public static final int MAX_COUNT = 16_384;
 
+  /** Sets of more similar sizes are intersected by a merge. */
+  private static final int MIN_SEARCH_RATIO = 16;
+
   private final int[] sortedHashes;
 
   private KeyHashes(int[] sortedHashes) {
@@ -78,7 +81,23 @@ public final class KeyHashes {
   }
 
   public boolean intersects(KeyHashes other) {
-    return stream().anyMatch(other::contains);
+    if (sortedHashes.length > other.sortedHashes.length) {
+      return other.intersects(this);
+    }
+    int[] small = sortedHashes;
+    int[] large = other.sortedHashes;
+    if (small.length < large.length / MIN_SEARCH_RATIO) {
+      return stream().anyMatch(other::contains);
+    }
+    for (int left = 0, right = 0; left < small.length && right < large.length; ) {
+      if (small[left] == large[right]) {
+        return true;
+      }
+      int step = small[left] < large[right] ? 1 : 0;
+      left += step;
+      right += 1 - step;
+    }
+    return false;
   }
 
   public ByteString toBytes() {

@@ -18,6 +18,7 @@ import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -383,6 +384,12 @@ public final class ColumnBuffer {
     return kind == TypeKind.FLOAT || kind == TypeKind.DOUBLE
         ? Value.ofDouble(getDouble(index))
         : Value.ofLong(numbers[index]);
+  }
+
+  /** Returns the distinct values other than NULL, unless there seem to be over {@code maxCount}. */
+  public Optional<ColumnBuffer> findDistinctValues(int maxCount) {
+    return Dictionary.build(this, Math.clamp(valueCount, 1, maxCount), /* keepsIndexes= */ false)
+        .map(Dictionary::copyEntries);
   }
 
   double getDouble(int index) {

@@ -79,6 +79,11 @@ final class Session implements InternalSession {
   }
 
   @Override
+  public BatchSource openTable(Table table, List<Column> columns, Filter filter) {
+    return sources.openScan(ScanRequest.of(table, columns, filter));
+  }
+
+  @Override
   public String bindChangedRows(Table table, Table other) {
     return sources.renderChangeScan(table, other);
   }

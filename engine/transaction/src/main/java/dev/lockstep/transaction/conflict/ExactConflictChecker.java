@@ -6,14 +6,17 @@ import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ColumnHashes;
 import dev.lockstep.format.change.ConflictScreen;
 import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.EntryContent;
@@ -22,14 +25,19 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Reports a conflict exactly if a later commit added, replaced or deleted a row that a read
@@ -41,6 +49,9 @@ public final class ExactConflictChecker implements ConflictChecker {
 
   private static final int MAX_CONCURRENT_TABLES = 8;
 
+  /** These scans run in Java, and mostly wait for the store. */
+  private static final int MAX_CONCURRENT_SCANS = 32;
+
   /** Each check renders the delete conditions as SQL, so larger ones are checked in windows. */
   private static final long MAX_CONDITION_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 512;
 
@@ -48,6 +59,7 @@ public final class ExactConflictChecker implements ConflictChecker {
   private final QueryEngine engine;
   private final SnapshotResolver resolver;
   private final Map<FileLocation, byte[]> ownFiles;
+  private final Map<FileLocation, ColumnHashes> ownValues;
 
   /**
    * Creates a checker.
@@ -59,6 +71,17 @@ public final class ExactConflictChecker implements ConflictChecker {
       SnapshotResolver resolver,
       Map<FileLocation, byte[]> ownFiles,
       Scheduler scheduler) {
+    this(engine, resolver, ownFiles, Map.of(), scheduler);
+  }
+
+  /** {@code ownValues} describes files of the change set to the sequencer. */
+  public ExactConflictChecker(
+      QueryEngine engine,
+      SnapshotResolver resolver,
+      Map<FileLocation, byte[]> ownFiles,
+      Map<FileLocation, ColumnHashes> ownValues,
+      Scheduler scheduler) {
+    this.ownValues = ownValues;
     this.scheduler = scheduler;
     this.engine = engine;
     this.resolver = resolver;
@@ -79,6 +102,65 @@ public final class ExactConflictChecker implements ConflictChecker {
     return conflict.map(changeSet.readSet()::formatRefusal);
   }
 
+  @Override
+  public Map<Integer, ColumnHashes> hashWrittenValues(ChangeSet changeSet) {
+    Map<Integer, ColumnHashes> valuesByChangeIndex = new HashMap<>();
+    for (int index = 0; index < changeSet.changes().size() && !ownValues.isEmpty(); index++) {
+      if (changeSet.changes().get(index) instanceof Change.WriteRows write) {
+        Optional<ColumnHashes> values =
+            write.contents().stream()
+                .flatMap(content -> content.findFile().stream())
+                .map(file -> Optional.ofNullable(ownValues.get(file.location())))
+                .reduce((left, right) -> left.flatMap(hashes -> right.flatMap(hashes::union)))
+                .flatMap(Function.identity());
+        if (values.isPresent()) {
+          valuesByChangeIndex.put(index, values.get());
+        }
+      }
+    }
+    return valuesByChangeIndex;
+  }
+
+  @Override
+  public Map<Long, KeyHashes> hashReadKeys(List<TableRead> reads, long version, long maxRowCount) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
+      Snapshot snapshot = lease.getSnapshot();
+      snapshot.prefetchTables(reads.stream().map(read -> read.target().name()).toList());
+      QueryContext context = QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL).build();
+      ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_CONCURRENT_SCANS, scheduler);
+      Map<Long, KeyHashes> keysByTableId = new ConcurrentHashMap<>();
+      var _ =
+          scheduler.mapConcurrently(
+              reads.stream().filter(read -> canHashKeys(read, snapshot, maxRowCount)).toList(),
+              read ->
+                  limiter.call(
+                      () -> {
+                        try (InternalSession session = engine.openSession(context)) {
+                          ReadKeyHasher.hashKeys(
+                                  session, snapshot.getTable(read.target().name()), read)
+                              .ifPresent(keys -> keysByTableId.put(read.target().tableId(), keys));
+                          return true;
+                        }
+                      }));
+      return keysByTableId;
+    } catch (LockstepException e) {
+      // The history of a base outlives its files, so the exact check can still succeed.
+      if (e.getCode() == ErrorCode.VERSION_EXPIRED || e.getCode() == ErrorCode.DATA_CORRUPTED) {
+        return Map.of();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean canHashKeys(TableRead read, Snapshot snapshot, long maxRowCount) {
+    return read.findTable(snapshot)
+        .filter(table -> table.getSchema().hasPrimaryKey())
+        .filter(
+            table ->
+                table.findSummary().map(summary -> summary.rowCount() <= maxRowCount).orElse(true))
+        .isPresent();
+  }
+
   private Optional<String> findRowConflict(
       ChangeSet changeSet, long validatedVersion, Snapshot snapshot) {
     List<TableRead> rowReads =
@@ -93,16 +175,30 @@ public final class ExactConflictChecker implements ConflictChecker {
                       .filter(table -> table.getId() == read.target().tableId())
                       .map(table -> listCandidates(changeSet, read, table, validatedVersion))
                       .orElse(Optional.of(List.of())));
-      for (int index = 0; index < reads.size(); index++) {
-        TableRead read = reads.get(index);
-        Optional<List<TableChange>> candidates = changes.get(index);
-        Optional<String> conflict =
-            candidates.isPresent()
-                ? checkRead(changeSet, read, candidates.get(), validatedVersion, snapshot)
-                : checkReadInWindows(changeSet, read, validatedVersion, snapshot);
-        if (conflict.isPresent()) {
-          return conflict;
+      Optional<String> conflict =
+          scheduler
+              .mapConcurrently(
+                  IntStream.range(0, reads.size()).boxed().toList(),
+                  index ->
+                      changes.get(index).isPresent()
+                          ? checkRead(
+                              changeSet,
+                              reads.get(index),
+                              changes.get(index).get(),
+                              validatedVersion,
+                              snapshot)
+                          : Optional.<String>empty())
+              .stream()
+              .flatMap(Optional::stream)
+              .findFirst();
+      // A window takes the memory of a whole check, so these tables take turns.
+      for (int index = 0; index < reads.size() && conflict.isEmpty(); index++) {
+        if (changes.get(index).isEmpty()) {
+          conflict = checkReadInWindows(changeSet, reads.get(index), validatedVersion, snapshot);
         }
+      }
+      if (conflict.isPresent()) {
+        return conflict;
       }
     }
     return Optional.empty();

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.lockstep.commit.conflict.ConflictIndex;
 import dev.lockstep.commit.conflict.ConflictIndex.Candidates;
 import dev.lockstep.commit.request.CandidateLoader;
+import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -95,7 +96,8 @@ public final class PublishedScreen {
   /**
    * Returns a probe for each row read, or empty if {@code published} lacks a table that was read.
    */
-  public Optional<List<WriteLog.Probe>> createProbes(Snapshot published, ChangeSet changeSet) {
+  public Optional<List<WriteLog.Probe>> createProbes(
+      Snapshot published, ChangeSet changeSet, ScreenHints hints) {
     List<WriteLog.Probe> probes = new ArrayList<>();
     for (TableRead read : changeSet.readSet().reads()) {
       Optional<Table> table = read.findTable(published);
@@ -103,7 +105,7 @@ public final class PublishedScreen {
         return Optional.empty();
       }
       if (read.coversRows()) {
-        probes.add(WriteLog.Probe.create(changeSet, read, table.get()));
+        probes.add(WriteLog.Probe.create(changeSet, read, table.get(), hints));
       }
     }
     return Optional.of(probes);

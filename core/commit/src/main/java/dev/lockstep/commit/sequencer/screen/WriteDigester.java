@@ -2,6 +2,7 @@ package dev.lockstep.commit.sequencer.screen;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadDigest;
@@ -39,17 +40,18 @@ public final class WriteDigester {
 
   /** Returns one write for each change of rows. {@code probes} are those of the same commit. */
   public List<WriteLog.Write> createWrites(
-      Snapshot published, ChangeSet changeSet, List<WriteLog.Probe> probes) {
+      Snapshot published, ChangeSet changeSet, List<WriteLog.Probe> probes, ScreenHints hints) {
     probes.forEach(probe -> adaptColumns(published, probe));
     int maxHashCount =
         Math.max(MIN_HASHES_PER_WRITE, HASHES_PER_COMMIT / Math.max(1, changeSet.changes().size()));
     List<WriteLog.Write> writes = new ArrayList<>();
-    for (Change change : changeSet.changes()) {
-      if (change instanceof Change.WriteRows rows) {
+    for (int index = 0; index < changeSet.changes().size(); index++) {
+      if (changeSet.changes().get(index) instanceof Change.WriteRows rows) {
         writes.add(
             new WriteLog.Write(
                 rows,
-                WriteDigest.create(rows, getColumnIds(published, rows.target()), maxHashCount)));
+                WriteDigest.create(rows, getColumnIds(published, rows.target()), maxHashCount),
+                hints.getWriteHashes(changeSet, index, rows)));
       }
     }
     return writes;

@@ -2,6 +2,8 @@ package dev.lockstep.commit.sequencer.screen;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.conflict.IndexWriter;
+import dev.lockstep.commit.request.ConflictChecker;
+import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
@@ -10,6 +12,7 @@ import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.WriteDigest;
+import dev.lockstep.format.change.WriteHashes;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -36,10 +39,12 @@ public final class WriteLog {
   /**
    * A read, with all that comparing it with a write needs.
    *
+   * @param readKeys see {@link ConflictChecker#hashReadKeys}
    * @param costPerTerm see {@link #estimateCost}
    */
   public record Probe(
       TableRead read,
+      @Nullable KeyHashes readKeys,
       List<Change.WriteRows> writes,
       List<Integer> primaryKey,
       ReadDigest digest,
@@ -47,7 +52,7 @@ public final class WriteLog {
     private static final int COST_PER_FILE = 8;
     private static final int KEY_HASHES_PER_COST_UNIT = 4;
 
-    static Probe create(ChangeSet changeSet, TableRead read, Table table) {
+    static Probe create(ChangeSet changeSet, TableRead read, Table table, ScreenHints hints) {
       List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
       long cost = 1;
       for (RowPredicate predicate : read.predicates()) {
@@ -61,6 +66,7 @@ public final class WriteLog {
       }
       return new Probe(
           read,
+          hints.readKeysByTableId().get(table.getId()),
           writes,
           table.getSchema().primaryKey(),
           ReadDigest.create(read, writes, table.getSchema().primaryKey()),
@@ -73,7 +79,8 @@ public final class WriteLog {
           .filter(TableRead::coversRows)
           .flatMap(
               read ->
-                  read.findTable(snapshot).stream().map(table -> create(changeSet, read, table)))
+                  read.findTable(snapshot).stream()
+                      .map(table -> create(changeSet, read, table, ScreenHints.NONE)))
           .toList();
     }
 
@@ -90,8 +97,16 @@ public final class WriteLog {
       return changes.isEmpty()
           ? List.of()
           : changes.stream()
+              .filter(
+                  change ->
+                      ConflictScreen.mayConflict(
+                          read,
+                          readKeys,
+                          writes,
+                          primaryKey,
+                          change.getChange(),
+                          change.getHashes()))
               .map(RecordedChange::getChange)
-              .filter(change -> ConflictScreen.mayConflict(read, writes, primaryKey, change))
               .toList();
     }
   }
@@ -128,11 +143,11 @@ public final class WriteLog {
     private volatile @Nullable Write olderThanBlock;
     private volatile @Nullable WriteDigest blockDigest;
 
-    Write(Change.WriteRows rows, WriteDigest digest) {
+    Write(Change.WriteRows rows, WriteDigest digest, WriteHashes hashes) {
       this.digest = digest;
       this.encodedDigest = digest.toBytes();
       this.tableId = rows.target().tableId();
-      this.change = RecordedChange.createUnversioned(rows);
+      this.change = RecordedChange.createUnversioned(rows, hashes);
     }
 
     long getTableId() {

@@ -8,6 +8,7 @@ import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.WriteDigest;
+import dev.lockstep.format.change.WriteHashes;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
@@ -28,7 +29,7 @@ class WriteLogTest {
       new TableRead(TestCommits.getTarget(0), List.of(RowPredicate.ALL_ROWS), false);
   private static final WriteLog.Probe PROBE =
       new WriteLog.Probe(
-          READ, List.of(), List.of(), ReadDigest.create(READ, List.of(), List.of()), 1);
+          READ, null, List.of(), List.of(), ReadDigest.create(READ, List.of(), List.of()), 1);
 
   private long nanos;
   private final WriteLog log = new WriteLog(10, 10_000_000, () -> nanos);
@@ -105,7 +106,7 @@ class WriteLogTest {
       TableRead read = new TableRead(READ.target(), List.of(selectValue(version)), false);
       var probe =
           new WriteLog.Probe(
-              read, List.of(), List.of(), ReadDigest.create(read, List.of(), List.of()), 1);
+              read, null, List.of(), List.of(), ReadDigest.create(read, List.of(), List.of()), 1);
       WriteLog.Lookup lookup = log.findChanges(probe, 10, 210);
       assertThat(lookup.startVersion()).isEqualTo(59);
       assertThat(lookup.changes()).extracting(RecordedChange::getVersion).containsExactly(version);
@@ -129,6 +130,7 @@ class WriteLogTest {
 
   private static List<WriteLog.Write> createWrites(Change change) {
     Change.WriteRows rows = (Change.WriteRows) change;
-    return List.of(new WriteLog.Write(rows, WriteDigest.create(rows, List.of(1), 16)));
+    return List.of(
+        new WriteLog.Write(rows, WriteDigest.create(rows, List.of(1), 16), WriteHashes.UNKNOWN));
   }
 }
