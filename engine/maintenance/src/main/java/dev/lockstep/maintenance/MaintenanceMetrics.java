@@ -11,6 +11,7 @@ public final class MaintenanceMetrics {
   public final LongAdder compactionBytesWritten = new LongAdder();
   public final LongAdder deletionVectorCount = new LongAdder();
   public final LongAdder sealStepCount = new LongAdder();
+  public final LongAdder tierMergeCount = new LongAdder();
   public final LongAdder outlierFileCount = new LongAdder();
   public final LongAdder checkpointCount = new LongAdder();
   public final LongAdder deletedObjectCount = new LongAdder();

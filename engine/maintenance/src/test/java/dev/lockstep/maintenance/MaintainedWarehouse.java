@@ -86,6 +86,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
   private final CommitService commits;
   private final Checkpointer checkpointer;
   private final AtomicLong counter = new AtomicLong();
+  private boolean mergesTiers = true;
 
   public MaintainedWarehouse(Path directory) {
     this(directory, DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
@@ -280,10 +281,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
         .readAllRows();
   }
 
-  /**
-   * Runs a minor round, one seal step and one major step per table, and returns whether anything
-   * was due.
-   */
+  /** Runs a minor round, one step of each kind per table, and returns whether anything was due. */
   public boolean compact(Snapshot snapshot, long agedVersion) {
     List<Table> tables = snapshot.listTables(snapshot.findDataset("fleet").orElseThrow());
     boolean wasDue = !compactor.compactTables(snapshot, tables, agedVersion).isIdle();
@@ -291,8 +289,14 @@ public final class MaintainedWarehouse implements AutoCloseable {
       wasDue |=
           compactor.sealRun(snapshot, table, _ -> true, /* takesOverdueRuns= */ false, () -> {});
       wasDue |= compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
+      wasDue |= mergesTiers && compactor.mergeTier(snapshot, table, _ -> {}, () -> {});
     }
     return wasDue;
+  }
+
+  /** Sets whether {@link #compact} goes beyond sealed files. */
+  public void setMergesTiers(boolean newValue) {
+    mergesTiers = newValue;
   }
 
   public void compactFully() {

@@ -60,7 +60,14 @@ public interface InternalSession extends AutoCloseable {
   String bindLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries);
 
   /** Opens the rows of {@link #bindLiveRows} without SQL. The caller closes the source. */
-  BatchSource openLiveRows(Table table, List<Column> columns, Collection<FileEntry> entries);
+  default BatchSource openLiveRows(
+      Table table, List<Column> columns, Collection<FileEntry> entries) {
+    return openLiveRows(table, columns, entries, Filter.all());
+  }
+
+  /** Opens exactly those of these rows that satisfy {@code filter}. */
+  BatchSource openLiveRows(
+      Table table, List<Column> columns, Collection<FileEntry> entries, Filter filter);
 
   /**
    * Returns {@code columns} and {@link #SEQUENCE_COLUMN} for every row in the files of {@code

@@ -6,6 +6,7 @@ import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.fragment.FragmentCluster;
 import dev.lockstep.query.live.LiveRows;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultDataset resolves unqualified table names
  * @param timeout per statement, including the time that the caller takes to read the result; null
  *     for the engine's default
- * @param localFiles the content of files that are not in the object store yet
+ * @param localFiles the content of files that are not in the object store yet, or were already
+ *     fetched
  * @param yieldPoint the scheduler's part of {@link #runCheckpoint}
  * @param tenantShare what the statement's memory and its use of DuckDB count against
  * @param now the value of {@code now()}; if null, each statement reads the clock once
@@ -30,7 +32,7 @@ public record QueryContext(
     @Nullable String defaultDataset,
     @Nullable Duration timeout,
     Cancellation cancellation,
-    Function<FileLocation, Optional<byte[]>> localFiles,
+    Function<FileLocation, Optional<ByteBuffer>> localFiles,
     Runnable yieldPoint,
     TenantShare tenantShare,
     LiveRows liveRows,
@@ -74,7 +76,7 @@ public record QueryContext(
     private @Nullable String defaultDataset;
     private @Nullable Duration timeout;
     private Cancellation cancellation = new Cancellation();
-    private Function<FileLocation, Optional<byte[]>> localFiles = _ -> Optional.empty();
+    private Function<FileLocation, Optional<ByteBuffer>> localFiles = _ -> Optional.empty();
     private Runnable yieldPoint = () -> {};
     private TenantShare tenantShare = TenantShare.UNATTRIBUTED;
     private LiveRows liveRows = LiveRows.UNAVAILABLE;
@@ -111,7 +113,7 @@ public record QueryContext(
     }
 
     @CanIgnoreReturnValue
-    public Builder setLocalFiles(Function<FileLocation, Optional<byte[]>> localFiles) {
+    public Builder setLocalFiles(Function<FileLocation, Optional<ByteBuffer>> localFiles) {
       this.localFiles = localFiles;
       return this;
     }

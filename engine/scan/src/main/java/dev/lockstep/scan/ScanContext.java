@@ -3,6 +3,7 @@ package dev.lockstep.scan;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.vector.Batch;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,8 @@ public interface ScanContext {
   /** Blocks a thread that reads a scan until {@code future} completes or the statement ends. */
   <T> T await(CompletableFuture<T> future);
 
-  /** Returns the content of a file that is not in the object store yet. */
-  Optional<byte[]> findLocalFile(FileLocation location);
+  /** Returns the content of a file that is not in the object store yet, or was already fetched. */
+  Optional<ByteBuffer> findLocalFile(FileLocation location);
 
   /**
    * Returns the indexes of the {@code rows} for which the {@link RowPredicate.LegacySql} of {@code

@@ -15,6 +15,7 @@ import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,7 +75,7 @@ abstract class ScanTestBase implements ScanContext {
   }
 
   @Override
-  public Optional<byte[]> findLocalFile(FileLocation location) {
+  public Optional<ByteBuffer> findLocalFile(FileLocation location) {
     return Optional.empty();
   }
 

@@ -168,6 +168,10 @@ public final class TestWarehouse implements AutoCloseable {
     return maintenanceMetrics.deletionVectorCount.sum();
   }
 
+  public long countTierMerges() {
+    return maintenanceMetrics.tierMergeCount.sum();
+  }
+
   public CountingObjectStore getStore() {
     return store;
   }

@@ -196,12 +196,17 @@ public sealed interface Change {
   /**
    * Replaces entries with {@code contents}, which have the same effect as of {@code
    * snapshotVersion}.
+   *
+   * @param positionStride the distance between the {@link FileEntry#position positions} of
+   *     consecutive {@code contents}. It leaves room for the files into which later merges divide
+   *     them.
    */
   record Compact(
       TableTarget target,
       long snapshotVersion,
       List<FileEntry.Key> removed,
-      List<EntryContent> contents)
+      List<EntryContent> contents,
+      int positionStride)
       implements OnTable, Maintenance {
     private static final long NO_SNAPSHOT_VERSION = 0;
 
@@ -209,6 +214,14 @@ public sealed interface Change {
       removed = List.copyOf(removed);
       contents = List.copyOf(contents);
       checkArgument(!removed.isEmpty(), "a compaction of %s removes no entry", target.name());
+    }
+
+    public Compact(
+        TableTarget target,
+        long snapshotVersion,
+        List<FileEntry.Key> removed,
+        List<EntryContent> contents) {
+      this(target, snapshotVersion, removed, contents, /* positionStride= */ 0);
     }
 
     /** Replaces {@code entry} with {@code contents}, which have the same effect at its sequence. */

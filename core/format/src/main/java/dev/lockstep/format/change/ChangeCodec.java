@@ -77,14 +77,7 @@ final class ChangeCodec {
               .getRestoreEntriesBuilder()
               .setTarget(target.toProto())
               .addAllEntries(Lists.transform(entries, FileEntry::toProto));
-      case Change.Compact(var target, long snapshotVersion, var removed, var contents) ->
-          proto
-              .getCompactBuilder()
-              .setTarget(target.toProto())
-              .setSnapshotVersion(snapshotVersion)
-              .addAllRemovedPositions(Lists.transform(removed, FileEntry.Key::position))
-              .addAllRemovedIds(Lists.transform(removed, FileEntry.Key::id))
-              .addAllContents(Lists.transform(contents, EntryContent::toProto));
+      case Change.Compact compact -> proto.setCompact(encodeCompact(compact));
       case Change.Checkpoint(long packsBefore, long checkpointsBefore) ->
           proto
               .getCheckpointBuilder()
@@ -198,6 +191,17 @@ final class ChangeCodec {
         proto.hasKeyHashes() ? KeyHashes.fromBytes(proto.getKeyHashes()) : null);
   }
 
+  private static ChangeProtos.Change.Compact encodeCompact(Change.Compact compact) {
+    return ChangeProtos.Change.Compact.newBuilder()
+        .setTarget(compact.target().toProto())
+        .setSnapshotVersion(compact.snapshotVersion())
+        .addAllRemovedPositions(Lists.transform(compact.removed(), FileEntry.Key::position))
+        .addAllRemovedIds(Lists.transform(compact.removed(), FileEntry.Key::id))
+        .addAllContents(Lists.transform(compact.contents(), EntryContent::toProto))
+        .setPositionStride(compact.positionStride())
+        .build();
+  }
+
   private static Change decodeCompact(ChangeProtos.Change.Compact proto) {
     return new Change.Compact(
         TableTarget.fromProto(proto.getTarget()),
@@ -205,7 +209,8 @@ final class ChangeCodec {
         IntStream.range(0, proto.getRemovedIdsCount())
             .mapToObj(i -> new FileEntry.Key(proto.getRemovedPositions(i), proto.getRemovedIds(i)))
             .toList(),
-        Lists.transform(proto.getContentsList(), EntryContent::fromProto));
+        Lists.transform(proto.getContentsList(), EntryContent::fromProto),
+        proto.getPositionStride());
   }
 
   private static ChangeProtos.Change.MovePosition encodeMovePosition(Change.MovePosition move) {

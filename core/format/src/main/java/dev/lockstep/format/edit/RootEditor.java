@@ -300,7 +300,8 @@ final class RootEditor {
         addedEntries.add(
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
-                : editor.addReplacement(removed, content, first.sequence(), version));
+                : editor.addReplacement(
+                    removed, content, first.sequence(), version, /* positionOffset= */ 0));
       }
       return;
     }
@@ -312,6 +313,7 @@ final class RootEditor {
       addedEntries.add(editor.addMovedDelete(first, copy, sequence));
       return;
     }
+    long positionOffset = 0;
     for (EntryContent content : compact.contents()) {
       // A file without a deleted row is kept, and the ledger knows its object by its first version.
       long objectVersion =
@@ -320,7 +322,9 @@ final class RootEditor {
               .mapToLong(FileEntry::objectVersion)
               .findFirst()
               .orElse(version);
-      addedEntries.add(editor.addReplacement(removed, content, sequence, objectVersion));
+      addedEntries.add(
+          editor.addReplacement(removed, content, sequence, objectVersion, positionOffset));
+      positionOffset += compact.positionStride();
     }
   }
 

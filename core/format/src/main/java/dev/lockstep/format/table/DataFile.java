@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     blobs; 0 if unknown
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
  *     more. In a keyed table, higher levels hold newer rows. In others, levels 2 and 3 hold rows
- *     that were far before or after the others of their file.
+ *     that were far before or after the others of their file, and the higher ones are tiers of
+ *     history.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
  * @param partials what compaction has aggregated from the file, at most one for each rollup id.
  *     They lack the rows of {@code deletionVector}.
@@ -57,6 +58,9 @@ public record DataFile(
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
   public static final int MAX_LEVEL = 32;
+
+  /** From this level on, a file of an unkeyed table holds no recent rows. */
+  public static final int MIN_HISTORY_LEVEL = 4;
 
   private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
 

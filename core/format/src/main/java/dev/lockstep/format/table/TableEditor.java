@@ -116,8 +116,13 @@ public final class TableEditor {
 
   /** Adds a compaction output, which takes the place of {@code inputs}. */
   public FileEntry addReplacement(
-      List<FileEntry> inputs, EntryContent content, long sequence, long objectVersion) {
-    long position = inputs.stream().mapToLong(FileEntry::position).min().orElseThrow();
+      List<FileEntry> inputs,
+      EntryContent content,
+      long sequence,
+      long objectVersion,
+      long positionOffset) {
+    long position =
+        inputs.stream().mapToLong(FileEntry::position).min().orElseThrow() + positionOffset;
     long writeSequence =
         content.isDelete()
             ? sequence

@@ -152,6 +152,15 @@ final class BatchEncoder {
     }
   }
 
+  /** Returns the size of the rows so far, as {@link FileWeights#getBufferBytes} counts it. */
+  long getBufferBytes() {
+    long byteCount = 0;
+    for (ColumnBuffer buffer : buffers) {
+      byteCount += FileWeights.computeBufferBytes(buffer.getDecodedBytes(), buffer.getNullCount());
+    }
+    return byteCount;
+  }
+
   int getRowCount() {
     return rowCount;
   }

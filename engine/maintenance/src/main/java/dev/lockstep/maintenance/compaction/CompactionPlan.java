@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.RunningJobs;
@@ -23,6 +24,8 @@ record CompactionPlan(
     PACKED,
     /** Files with their own objects. */
     STANDALONE,
+    /** Files with their own objects and disjoint key ranges, each written by a task. */
+    KEY_RANGES,
     /** The only input itself if all its rows are live, and otherwise as {@link #STANDALONE}. */
     INPUT_IF_LIVE,
     /** The only input with all its rows and pending deletes, but new partial aggregates. */
@@ -39,8 +42,14 @@ record CompactionPlan(
    * Replaces {@code inputs} with their live rows.
    *
    * @param level the {@link DataFile#level} of the outputs
+   * @param sortColumns the order that the plan depends on, or empty to leave it to {@link
+   *     SortOrders}
    */
-  record Merge(List<FileEntry> inputs, Output output, int level) {}
+  record Merge(List<FileEntry> inputs, Output output, int level, List<Column> sortColumns) {
+    Merge(List<FileEntry> inputs, Output output, int level) {
+      this(inputs, output, level, List.of());
+    }
+  }
 
   CompactionPlan(Table table, List<FileEntry> inputs, Output output, int level) {
     this(table, List.of(new Merge(inputs, output, level)));
@@ -57,7 +66,7 @@ record CompactionPlan(
         switch (merges.isEmpty() ? Output.NONE : merges.getFirst().output) {
           case AGGREGATED_INPUT -> "aggregate";
           case MARKED_INPUTS, RESOLVED_INPUT, NONE -> "apply deletes";
-          case PACKED, STANDALONE, INPUT_IF_LIVE -> "merge";
+          case PACKED, STANDALONE, KEY_RANGES, INPUT_IF_LIVE -> "merge";
         };
     return jobs.startJob(
         kind,
@@ -79,6 +88,22 @@ record CompactionPlan(
   boolean needsDecodedSizes() {
     return merges.stream()
         .anyMatch(merge -> merge.output != Output.NONE && merge.output != Output.MARKED_INPUTS);
+  }
+
+  /** Returns whether the plan scans its inputs once for each output. */
+  boolean writesKeyRanges() {
+    return merges.stream().anyMatch(merge -> merge.output == Output.KEY_RANGES);
+  }
+
+  boolean isTierMerge() {
+    return writesKeyRanges() && !table.getSchema().hasPrimaryKey();
+  }
+
+  /** Keeps the files of a partition in key order in the file index, which then prunes by key. */
+  int getPositionStride(Merge merge) {
+    return isTierMerge()
+        ? HistoryLevels.getPositionStride(FileWeights.getFile(merge.inputs.getFirst()).level())
+        : 0;
   }
 
   boolean readsInputs() {

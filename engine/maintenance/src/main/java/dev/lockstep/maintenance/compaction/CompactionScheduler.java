@@ -124,6 +124,7 @@ public final class CompactionScheduler {
   private final TableOwnership ownership;
   private final MaintenanceMetrics metrics;
   private final LargeRewrites largeRewrites;
+  private final TierSteps tierSteps;
   private final PointerTimeline timeline;
   private final Map<String, DatasetState> states = new HashMap<>();
   private final Semaphore roundPermits = new Semaphore(MAX_CONCURRENT_ROUNDS, true);
@@ -143,6 +144,8 @@ public final class CompactionScheduler {
     this.ownership = new TableOwnership(duties, context.scheduler());
     this.metrics = metrics;
     this.largeRewrites = new LargeRewrites(context, compactor, ownership, duties, metrics);
+    this.tierSteps =
+        new TierSteps(context, compactor, ownership::ownsTable, duties.isOnlyDuty(), metrics);
     this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
     this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
@@ -206,7 +209,10 @@ public final class CompactionScheduler {
   private void publishMetrics() {
     List<DatasetState> ownedStates =
         states.values().stream().filter(state -> state.isOwned).toList();
-    metrics.backlog.set(ownedStates.stream().mapToLong(state -> state.backlog).sum());
+    metrics.backlog.set(
+        ownedStates.stream()
+            .mapToLong(state -> state.backlog + tierSteps.countDueFiles(state.tableIds))
+            .sum());
     // This node cannot resolve the failures of a table that was dropped or has another compactor.
     metrics.failingTableCount.set(
         ownedStates.stream()
@@ -313,6 +319,7 @@ public final class CompactionScheduler {
       state.tablesWithLargeCommits =
           allTables.stream().filter(compactor::hasLargeCommits).map(Table::getName).toList();
       state.tablesWithLargeCommits.forEach(largeRewrites::requestSealSteps);
+      tables.forEach(tierSteps::requestTable);
       state.checked = dataset;
     }
     state.updateBacklog(tables);
@@ -326,7 +333,9 @@ public final class CompactionScheduler {
       RoundResult result = runRound(snapshot, tables, agedVersion, state);
       if (!result.unfinishedTableIds().isEmpty()) {
         state.lastFullRoundNanos = startNanos - getFullRoundInterval().toNanos();
-      } else if (result.isIdle() && state.backlog == 0 && areSettled(allTables)) {
+      } else if (result.isIdle()
+          && state.backlog + tierSteps.countDueFiles(state.tableIds) == 0
+          && areSettled(allTables)) {
         // The tables of other nodes count, because they can move here without a commit.
         state.settled = dataset;
       }
@@ -404,9 +413,10 @@ public final class CompactionScheduler {
         .allMatch(table -> !failingTableIds.contains(table.getId()) && isSettled(table));
   }
 
-  /** Starts no further seal or major step. */
+  /** Starts no further seal, major or tier step. */
   public void close() {
     largeRewrites.close();
+    tierSteps.close();
   }
 
   private Duration getFullRoundInterval() {

@@ -26,14 +26,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Runs the three kinds of compaction, which never share an input file. A minor round merges the
+ * Runs the four kinds of compaction, which never share an input file. A minor round merges the
  * small files of a dataset's tables. A seal step merges large commits of one table into a final
- * file. A major step rewrites some large files of one table. Thread-safe.
+ * file. A major step rewrites some large files of one table. A tier step merges sealed files into a
+ * time partition that is divided by key. Thread-safe.
  */
 public final class DatasetCompactor {
   public static final long DEFAULT_MAX_OUTPUT_BYTES = 64 << 20;
@@ -304,6 +306,40 @@ public final class DatasetCompactor {
           runner.metrics().sealStepCount.increment();
           claimListener.run();
         });
+  }
+
+  /**
+   * Merges a due group of the sealed files of {@code table} on this thread, and returns false if
+   * none was due.
+   *
+   * @param dueCountListener gets the number of files in all due groups
+   * @param claimListener runs once the inputs are claimed, so that another step can start
+   */
+  public boolean mergeTier(
+      Snapshot snapshot, Table table, IntConsumer dueCountListener, Runnable claimListener) {
+    Predicate<FileEntry> isAvailable = claims.createAvailabilityFilter(table);
+    return runStep(
+        snapshot,
+        table,
+        () -> {
+          Optional<TierPlanner> planner = createTierPlanner(snapshot, table);
+          List<TierGroup> groups = planner.map(TierPlanner::listDueGroups).orElse(List.of());
+          dueCountListener.accept(groups.stream().mapToInt(group -> group.members().size()).sum());
+          return groups.stream()
+              .filter(group -> group.listEntries().stream().allMatch(isAvailable))
+              .findFirst()
+              .map(group -> planner.orElseThrow().createPlan(group));
+        },
+        claimListener);
+  }
+
+  private Optional<TierPlanner> createTierPlanner(Snapshot snapshot, Table table) {
+    return TierPlanner.listMergedBytes(table).isEmpty()
+        ? Optional.empty()
+        : runner
+            .sortOrders()
+            .findTierOrder(snapshot, table)
+            .map(order -> new TierPlanner(table, weights, order));
   }
 
   private boolean runStep(

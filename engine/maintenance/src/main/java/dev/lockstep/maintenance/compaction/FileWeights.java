@@ -93,8 +93,11 @@ final class FileWeights {
 
   /** Returns the decoded size as {@link BatchEncoder} holds it, where a NULL takes no slot. */
   long getBufferBytes(FileEntry entry) {
-    long nullCount = getFile(entry).nullCount();
-    return Math.max(0, getDecodedBytes(entry) - nullCount * DataFile.BYTES_PER_VALUE)
+    return computeBufferBytes(getDecodedBytes(entry), getFile(entry).nullCount());
+  }
+
+  static long computeBufferBytes(long decodedBytes, long nullCount) {
+    return Math.max(0, decodedBytes - nullCount * DataFile.BYTES_PER_VALUE)
         + nullCount / BatchEncoder.NULLS_PER_BYTE;
   }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.DeletionSummary;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntrySummary;
@@ -35,7 +37,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
    * A keyed row can wait twice, as a deleted row and as a replaced one. That leaves one of the
    * promised 7 days for the hourly check, the rewrites and the expiry of older versions.
    */
-  private static final Duration MAX_PURGE_DELAY = Duration.ofDays(3);
+  static final Duration MAX_PURGE_DELAY = Duration.ofDays(3);
 
   /** About the number of sealed files at which a delete has the longest delay. */
   private static final int MAX_FILES_PER_DELETE = 512;
@@ -244,6 +246,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     // Neighbors by position are not neighbors by key.
     List<FileEntry> inputs =
         table.getSchema().hasPrimaryKey()
+                || HistoryLevels.getTier(FileWeights.getFile(first).level()) > 0
             ? List.of(first)
             : weights.takePrefix(
                 files.stream().takeWhile(file -> getOutputLevel(file) == level).toList(),
@@ -258,10 +261,17 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
             table, inputs, mayKeep ? Output.INPUT_IF_LIVE : Output.STANDALONE, level));
   }
 
-  private int getOutputLevel(FileEntry file) {
-    return mayHoldUnsealedFile(EntrySummary.of(file))
+  private int getOutputLevel(FileEntry entry) {
+    DataFile file = FileWeights.getFile(entry);
+    TableSchema schema = table.getSchema();
+    // After a new clustering, the tiers start over with its key.
+    boolean hasOtherKey =
+        !schema.hasPrimaryKey()
+            && file.schemaId() < schema.minClusteredId()
+            && HistoryLevels.getTier(file.level()) > 0;
+    return mayHoldUnsealedFile(EntrySummary.of(entry))
         ? 0
-        : Math.max(1, FileWeights.getFile(file).level());
+        : hasOtherKey ? HistoryLevels.SEALED : Math.max(1, file.level());
   }
 
   private boolean mayHoldUnsealedFile(EntrySummary summary) {

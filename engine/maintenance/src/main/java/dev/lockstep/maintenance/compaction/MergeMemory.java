@@ -18,6 +18,10 @@ final class MergeMemory {
     permits = new Semaphore(permitCount, /* fair= */ true);
   }
 
+  long getCapacityBytes() {
+    return (long) permitCount * BYTES_PER_PERMIT;
+  }
+
   boolean canHold(long byteCount) {
     return Math.ceilDiv(byteCount, BYTES_PER_PERMIT) <= permitCount;
   }

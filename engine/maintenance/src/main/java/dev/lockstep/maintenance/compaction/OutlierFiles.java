@@ -14,17 +14,12 @@ import java.util.stream.Stream;
 /**
  * Plans the merges of an unkeyed table's files of {@link RowTimes outliers}. Earlier and later
  * outliers have a level each, because a file with both would span the present. Once a level has
- * enough rows for a sealed file, they are sealed like new rows. It reads metadata only. See
- * journal/time-outliers.md.
+ * enough rows for a sealed file, they are sealed into a series of their own. It reads metadata
+ * only. See journal/time-outliers.md.
  *
  * @param isAvailable whether a file may be an input now
  */
 record OutlierFiles(Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
-  /** The level of files that hold a dense time range. */
-  static final int SEALED_LEVEL = 1;
-
-  static final int EARLIER_LEVEL = 2;
-  static final int LATER_LEVEL = 3;
 
   /** A merge of two small files would cost a step for each seal. */
   private static final int MIN_INPUT_COUNT = 4;
@@ -33,15 +28,13 @@ record OutlierFiles(Table table, FileWeights weights, Predicate<FileEntry> isAva
   static long countFiles(Table table, List<DataFile> files) {
     return table.getSchema().hasPrimaryKey()
         ? 0
-        : files.stream()
-            .filter(file -> file.level() == EARLIER_LEVEL || file.level() == LATER_LEVEL)
-            .count();
+        : files.stream().filter(file -> HistoryLevels.isUnsealedOutliers(file.level())).count();
   }
 
   Optional<CompactionPlan> findPlan() {
     return table.getSchema().hasPrimaryKey()
         ? Optional.empty()
-        : Stream.of(EARLIER_LEVEL, LATER_LEVEL)
+        : Stream.of(HistoryLevels.EARLIER, HistoryLevels.LATER)
             .flatMap(level -> findPlan(level).stream())
             .findFirst();
   }
@@ -60,7 +53,8 @@ record OutlierFiles(Table table, FileWeights weights, Predicate<FileEntry> isAva
       List<FileEntry> oldestFirst =
           files.stream().sorted(Comparator.comparingLong(FileEntry::position)).toList();
       List<FileEntry> inputs = weights.takePrefix(oldestFirst, weights.getMaxOutputWeight());
-      return Optional.of(new CompactionPlan(table, inputs, Output.STANDALONE, SEALED_LEVEL));
+      return Optional.of(
+          new CompactionPlan(table, inputs, Output.STANDALONE, HistoryLevels.getNextLevel(level)));
     }
     List<FileEntry> largestFirst =
         files.stream().sorted(Comparator.comparingLong(weights::getWeight).reversed()).toList();

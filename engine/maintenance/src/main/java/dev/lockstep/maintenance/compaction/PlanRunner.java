@@ -28,6 +28,8 @@ import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
+import dev.lockstep.storage.ObjectStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -134,16 +137,38 @@ record PlanRunner(
    */
   List<CompactionPlan> commitPlans(
       Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
+    if (plans.stream().noneMatch(CompactionPlan::writesKeyRanges)) {
+      return commitPlans(snapshot, plans, executor, _ -> Optional.empty(), context.store());
+    }
+    try (ScratchCopies copies = new ScratchCopies(context.store(), scratchDirectory)) {
+      plans.forEach(plan -> copies.downloadFiles(plan.listInputs(), context.scheduler()));
+      boolean hasRollups =
+          plans.stream().anyMatch(plan -> !plan.table().getSchema().rollups().isEmpty());
+      ObjectStore store = hasRollups ? copies.wrapUploads(context.store()) : context.store();
+      return commitPlans(snapshot, plans, executor, copies::findContent, store);
+    }
+  }
+
+  private List<CompactionPlan> commitPlans(
+      Snapshot snapshot,
+      List<CompactionPlan> plans,
+      Executor executor,
+      Function<FileLocation, Optional<ByteBuffer>> copies,
+      ObjectStore outputStore) {
     Scheduler scheduler = context.scheduler();
     Map<FileLocation, byte[]> inputs = fetchInputs(plans);
     QueryContext queryContext =
         createQueryContext(snapshot).toBuilder()
-            .setLocalFiles(file -> Optional.ofNullable(inputs.get(file)))
+            .setLocalFiles(
+                file ->
+                    Optional.ofNullable(inputs.get(file))
+                        .map(ByteBuffer::wrap)
+                        .or(() -> copies.apply(file)))
             .build();
     try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
       Stager stager =
           new Stager(
-              RewritePools.wrapUploads(context.store()),
+              RewritePools.wrapUploads(outputStore),
               attempt.getStagingPrefix(),
               scratchDirectory,
               scheduler.getRandom());
@@ -166,7 +191,7 @@ record PlanRunner(
   private Map<FileLocation, byte[]> fetchInputs(List<CompactionPlan> plans) {
     return FetchedInputs.fetch(
         plans.stream()
-            .filter(plan -> plan.readsInputs())
+            .filter(plan -> plan.readsInputs() && !plan.writesKeyRanges())
             .flatMap(plan -> plan.listRemovedEntries().stream())
             .flatMap(entry -> entry.content().findFile().stream())
             .filter(file -> !engine.isCached(file)),
@@ -201,8 +226,7 @@ record PlanRunner(
           changes.addAll(
               new VectorWriter(plan.table(), version, session, stager, partials)
                   .markFiles(
-                      merge.inputs(),
-                      writeOutputs(queryContext.snapshot(), plan, merge, session, stager)));
+                      merge.inputs(), writeOutputs(queryContext, plan, merge, session, stager)));
           continue;
         }
         if (merge.output() == CompactionPlan.Output.RESOLVED_INPUT) {
@@ -211,16 +235,11 @@ record PlanRunner(
                   plan.table(),
                   merge.inputs().getFirst(),
                   step ->
-                      writeOutputs(
-                          queryContext.snapshot(),
-                          step,
-                          step.merges().getFirst(),
-                          session,
-                          stager)));
+                      writeOutputs(queryContext, step, step.merges().getFirst(), session, stager)));
           continue;
         }
         List<EntryContent> outputs =
-            writeOutputs(queryContext.snapshot(), plan, merge, session, stager).stream()
+            writeOutputs(queryContext, plan, merge, session, stager).stream()
                 .map(
                     output ->
                         ImportChecksums.addChecksums(output, context.store(), scratchDirectory))
@@ -229,10 +248,14 @@ record PlanRunner(
                         ImportBounds.eraseDroppedColumns(output, plan.table().getRewriteSchema()))
                 .map(partials::aggregateOutput)
                 .toList();
-        changes.add(createChange(plan.table(), version, merge.inputs(), outputs));
+        changes.add(
+            createChange(
+                plan.table(), version, merge.inputs(), outputs, plan.getPositionStride(merge)));
       }
       if (!plan.retiredDeletes().isEmpty()) {
-        changes.add(createChange(plan.table(), version, plan.retiredDeletes(), List.of()));
+        changes.add(
+            createChange(
+                plan.table(), version, plan.retiredDeletes(), List.of(), /* positionStride= */ 0));
       }
       for (FileEntry delete : plan.movedDeletes()) {
         changes.add(PackedDeletes.stageCopy(plan.table(), delete, context.store(), stager));
@@ -245,23 +268,39 @@ record PlanRunner(
   }
 
   private List<EntryContent> writeOutputs(
-      Snapshot snapshot,
+      QueryContext queryContext,
       CompactionPlan plan,
       CompactionPlan.Merge merge,
       InternalSession session,
       Stager stager) {
-    List<Column> sortColumns = sortOrders.chooseColumns(snapshot, plan.table(), merge.inputs());
-    return new TableRewriter(plan, merge, sortColumns, weights, memory, session, stager)
+    List<Column> sortColumns =
+        !merge.sortColumns().isEmpty()
+            ? merge.sortColumns()
+            : sortOrders.chooseColumns(queryContext.snapshot(), plan.table(), merge.inputs());
+    return new TableRewriter(
+            plan,
+            merge,
+            sortColumns,
+            weights,
+            memory,
+            session,
+            () -> engine.openSession(queryContext),
+            stager)
         .writeOutputs();
   }
 
   private static Change.Compact createChange(
-      Table table, long snapshotVersion, List<FileEntry> removed, List<EntryContent> outputs) {
+      Table table,
+      long snapshotVersion,
+      List<FileEntry> removed,
+      List<EntryContent> outputs,
+      int positionStride) {
     return new Change.Compact(
         TableTarget.of(table),
         snapshotVersion,
         Lists.transform(removed, FileEntry::getKey),
-        outputs);
+        outputs,
+        positionStride);
   }
 
   private boolean commitRewrites(Attempt attempt, Stager stager, List<Rewrite> rewrites) {
@@ -285,6 +324,7 @@ record PlanRunner(
     for (Rewrite rewrite : rewrites) {
       claims.recordSuccess(rewrite.plan);
       metrics.deletionVectorCount.add(rewrite.countNewVectors());
+      metrics.tierMergeCount.add(rewrite.plan.isTierMerge() ? 1 : 0);
       metrics.outlierFileCount.add(
           OutlierFiles.countFiles(rewrite.plan.table(), rewrite.listWrittenFiles()));
       metrics.compactedEntryCount.add(rewrite.plan.listRemovedEntries().size());

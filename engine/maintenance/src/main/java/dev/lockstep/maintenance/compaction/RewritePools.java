@@ -40,6 +40,12 @@ final class RewritePools {
     return createPool(namePrefix, threadCount, countByHeap(HEAP_BYTES_PER_STEP, 2 * threadCount));
   }
 
+  /** Returns a pool whose steps take scratch disk, and so do not multiply while they wait. */
+  static Executor createFixedPool(String namePrefix, int maxThreadCount) {
+    return createPool(
+        namePrefix, countByHeap(HEAP_BYTES_PER_STEP, maxThreadCount), /* waitingThreadCount= */ 0);
+  }
+
   private static int countByHeap(long bytesPerThread, int maxCount) {
     return Math.clamp(Runtime.getRuntime().maxMemory() / bytesPerThread, 1, maxCount);
   }

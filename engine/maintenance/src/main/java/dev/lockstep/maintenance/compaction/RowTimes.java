@@ -139,10 +139,10 @@ final class RowTimes {
     List<Part> parts = new ArrayList<>();
     parts.add(createPart(DENSE_LEVEL, firstDenseTime, lastDenseTime, sample));
     if (firstDenseTime > minTime) {
-      parts.add(createPart(OutlierFiles.EARLIER_LEVEL, Long.MIN_VALUE, firstDenseTime - 1, sample));
+      parts.add(createPart(HistoryLevels.EARLIER, Long.MIN_VALUE, firstDenseTime - 1, sample));
     }
     if (lastDenseTime < maxTime) {
-      parts.add(createPart(OutlierFiles.LATER_LEVEL, lastDenseTime + 1, Long.MAX_VALUE, sample));
+      parts.add(createPart(HistoryLevels.LATER, lastDenseTime + 1, Long.MAX_VALUE, sample));
     }
     return parts;
   }

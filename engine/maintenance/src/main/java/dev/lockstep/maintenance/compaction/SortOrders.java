@@ -73,6 +73,14 @@ final class SortOrders {
         .toList();
   }
 
+  /** Returns the order of an unkeyed table's history, if its first column can divide the files. */
+  Optional<List<Column>> findTierOrder(Snapshot snapshot, Table table) {
+    return Optional.of(chooseColumns(snapshot, table, List.of()))
+        .filter(
+            columns ->
+                !columns.isEmpty() && KeyCells.supportsType(columns.getFirst().type().kind()));
+  }
+
   private OptionalInt findLookupColumn(Table table, List<FileEntry> inputs) {
     OptionalInt local = localFinder.apply(table);
     if (local.isPresent()) {

@@ -3,6 +3,7 @@ package dev.lockstep.maintenance.compaction;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
@@ -55,6 +56,11 @@ final class TableOwnership {
 
   boolean ownsDataset(String dataset) {
     return duties.ownsDataset(dataset) || takeoversByDataset.containsKey(dataset);
+  }
+
+  boolean ownsTable(Table table) {
+    return createTableFilter(Identifiers.normalize(table.getName().dataset()))
+        .test(table.getName().name());
   }
 
   Predicate<String> createTableFilter(String dataset) {

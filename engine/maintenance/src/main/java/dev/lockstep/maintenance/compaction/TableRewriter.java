@@ -3,7 +3,6 @@ package dev.lockstep.maintenance.compaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
@@ -26,24 +25,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Stages the outputs of one merge of a {@link CompactionPlan}. */
 final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
-  private static final int ROW_GROUP_ROW_COUNT = 61_440;
+  static final int ROW_GROUP_ROW_COUNT = 61_440;
 
   /** A merge of fewer decoded bytes waits for no memory. */
   static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
   /** The encoder's buffer, the finished file, and the file with its checksums. */
-  private static final int OUTPUT_COPY_COUNT = 3;
+  static final int OUTPUT_COPY_COUNT = 3;
 
   private final CompactionPlan plan;
   private final CompactionPlan.Merge merge;
   private final FileWeights weights;
   private final MergeMemory memory;
   private final InternalSession session;
+  private final Supplier<InternalSession> taskSessions;
   private final Stager stager;
   private final Table table;
   private final TableSchema schema;
@@ -65,12 +66,14 @@ final class TableRewriter {
       FileWeights weights,
       MergeMemory memory,
       InternalSession session,
+      Supplier<InternalSession> taskSessions,
       Stager stager) {
     this.plan = plan;
     this.merge = merge;
     this.weights = weights;
     this.memory = memory;
     this.session = session;
+    this.taskSessions = taskSessions;
     this.stager = stager;
     this.table = plan.table();
     this.schema = ImportIds.extendSchema(table.getRewriteSchema(), merge.inputs());
@@ -85,7 +88,7 @@ final class TableRewriter {
     this.inputWeight =
         weights.sumWeights(merge.inputs()) + FileWeights.getNullWeight(missingValueCount);
     boolean isLarge =
-        merge.level() == OutlierFiles.SEALED_LEVEL
+        HistoryLevels.isFirstTier(merge.level())
             || (merge.level() == 0 && inputWeight >= weights.getLargeWeight());
     this.outlierColumn =
         RowTimes.findColumn(schema).filter(_ -> isLarge && !schema.hasPrimaryKey());
@@ -109,7 +112,9 @@ final class TableRewriter {
     for (DataFile file : writeLiveRows()) {
       int minLevel =
           file.location().length() < weights.getSealWeight() ? Math.min(1, file.level()) : 1;
-      int level = Ints.max(minLevel, merge.level(), outlierColumn.isPresent() ? file.level() : 0);
+      boolean hasOutliers =
+          !schema.hasPrimaryKey() && HistoryLevels.isUnsealedOutliers(file.level());
+      int level = hasOutliers ? file.level() : Math.max(minLevel, merge.level());
       outputs.add(new EntryContent.Rows(file.withImportIds(importIds).withLevel(level)));
     }
     if (schema.hasPrimaryKey() && new PendingDeletes(table).mayExposeOlderRows(plan.listInputs())) {
@@ -128,6 +133,9 @@ final class TableRewriter {
       FileEntry input = merge.inputs().getFirst();
       return List.of(FileWeights.getFile(input).withDecodedBytes(weights.getDecodedBytes(input)));
     }
+    if (merge.output() == CompactionPlan.Output.KEY_RANGES) {
+      return writeKeyRanges();
+    }
     if (inputDecodedBytes <= Math.min(MAX_SMALL_MERGE_BYTES, weights.getMaxOutputWeight())) {
       return writeInMemory();
     }
@@ -139,8 +147,26 @@ final class TableRewriter {
     // DuckDB can spill.
     return bufferBytes <= BatchEncoder.MAX_BUFFER_BYTES && memory.canHold(heapBytes)
         ? memory.runWithReservation(heapBytes, this::writeInMemory)
-        : memory.runWithReservation(
-            weights.estimateScanBytes(merge.inputs(), inputDecodedBytes), this::writeWithDuckDb);
+        : reserveAndWriteWithDuckDb();
+  }
+
+  private List<DataFile> reserveAndWriteWithDuckDb() {
+    return memory.runWithReservation(
+        weights.estimateScanBytes(merge.inputs(), inputDecodedBytes), this::writeWithDuckDb);
+  }
+
+  private List<DataFile> writeKeyRanges() {
+    RangeRewriter rewriter =
+        new RangeRewriter(
+            table, schema, merge.inputs(), sortColumns, weights, memory, taskSessions, stager);
+    TierRanges ranges = new TierRanges(session, table, merge, sortColumns.getFirst(), weights);
+    try {
+      return checkRowCount(
+          rewriter.writeRanges(ranges.listRanges(rewriter.getMaxSliceShare())),
+          ranges.getLiveRowCount());
+    } catch (RangeRewriter.LongValuesException _) {
+      return reserveAndWriteWithDuckDb();
+    }
   }
 
   private long countLiveRows() {
@@ -214,6 +240,10 @@ final class TableRewriter {
             .forEach(file -> files.add(file.withLevel(part.level())));
       }
     }
+    return checkRowCount(files, liveRowCount);
+  }
+
+  private static List<DataFile> checkRowCount(List<DataFile> files, long liveRowCount) {
     long writtenRowCount = files.stream().mapToLong(DataFile::rowCount).sum();
     checkState(
         writtenRowCount == liveRowCount,
@@ -289,17 +319,18 @@ final class TableRewriter {
         rows.length,
         /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(),
         encoder -> {
-          findIndexedColumn(rows.length).ifPresent(encoder::indexPages);
+          if (rows.length >= ROW_GROUP_ROW_COUNT && inputWeight >= weights.getLargeWeight()) {
+            findIndexedColumn(schema, sortColumns).ifPresent(encoder::indexPages);
+          }
           batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder);
         });
   }
 
-  /** Returns the column by which history is looked up, if the output is large enough to stay. */
-  private Optional<Column> findIndexedColumn(int rowCount) {
+  /** Returns the column by which history is looked up. */
+  static Optional<Column> findIndexedColumn(TableSchema schema, List<Column> sortColumns) {
     return sortColumns.stream()
         .findFirst()
-        .filter(column -> !OutputRanges.isTime(column) && !schema.hasPrimaryKey())
-        .filter(_ -> rowCount >= ROW_GROUP_ROW_COUNT && inputWeight >= weights.getLargeWeight());
+        .filter(column -> !OutputRanges.isTime(column) && !schema.hasPrimaryKey());
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

@@ -66,6 +66,8 @@ class ConvergenceTest {
   @BeforeEach
   void startWarehouse(@TempDir Path directory) {
     warehouse = new MaintainedWarehouse(directory, MAX_OUTPUT_BYTES);
+    // These tests count the files and rewrites up to the seal, and TierTest those after it.
+    warehouse.setMergesTiers(false);
   }
 
   @AfterEach

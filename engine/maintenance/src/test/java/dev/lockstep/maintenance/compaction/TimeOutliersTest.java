@@ -62,6 +62,7 @@ class TimeOutliersTest {
   @Test
   void prunesAndDropsHistoryWithLateRowsAndWrongClocks() {
     createTable(TypeKind.TIMESTAMP);
+    warehouse.setMergesTiers(false);
     int dayCount = 40;
     for (int day = 0; day < dayCount; day++) {
       appendDirtyDay(day, /* lateFraction= */ 0.03);
@@ -71,15 +72,16 @@ class TimeOutliersTest {
     assertThat(listFilesOfDays(dayCount - 0.01, dayCount)).hasSize(1);
     // Its own file, its neighbors' margins, a sealed file of late rows, and the unsealed ones.
     assertThat(listFilesOfDays(20, 21)).hasSizeLessThan(10);
-    assertThat(listFiles(OutlierFiles.EARLIER_LEVEL)).hasSizeBetween(1, 7);
-    assertThat(listFiles(OutlierFiles.LATER_LEVEL)).hasSizeBetween(1, 7);
-    assertThat(listFiles(OutlierFiles.SEALED_LEVEL)).hasSize(dayCount + 1);
+    assertThat(listFiles(HistoryLevels.EARLIER)).hasSizeBetween(1, 7);
+    assertThat(listFiles(HistoryLevels.LATER)).hasSizeBetween(1, 7);
+    assertThat(listFiles(HistoryLevels.SEALED)).hasSize(dayCount);
+    assertThat(listFiles(HistoryLevels.getNextLevel(HistoryLevels.EARLIER))).hasSize(1);
 
     long writtenBytes = warehouse.metrics.compactionBytesWritten.sum();
     warehouse.deleteRows(table, "event_time < TIMESTAMP '%s'".formatted(FIRST_DAY.plusDays(20)));
     compactTable();
 
-    assertThat(listFiles(OutlierFiles.SEALED_LEVEL)).hasSize(dayCount + 1 - 20);
+    assertThat(listFiles(HistoryLevels.SEALED)).hasSize(dayCount - 20);
     assertThat(warehouse.metrics.compactionBytesWritten.sum() - writtenBytes)
         .isLessThan(MAX_OUTPUT_BYTES);
   }
@@ -120,7 +122,7 @@ class TimeOutliersTest {
     warehouse.passTime(MaintainedWarehouse.RETENTION.multipliedBy(2));
     assertThat(sortById(warehouse.readRowsCold(new VersionSelector.Latest(), table)))
         .isEqualTo(expectedRows);
-    assertThat(listFiles(OutlierFiles.LATER_LEVEL)).isNotEmpty();
+    assertThat(listFiles(HistoryLevels.LATER)).isNotEmpty();
   }
 
   /** A budget of one byte makes DuckDB write the files. */
@@ -144,13 +146,9 @@ class TimeOutliersTest {
     sealAllFiles(memoryBytes);
 
     assertThat(readRows()).isEqualTo(expectedRows);
-    assertThat(listFiles(OutlierFiles.LATER_LEVEL))
-        .extracting(DataFile::rowCount)
-        .containsExactly(2L);
-    assertThat(listFiles(OutlierFiles.EARLIER_LEVEL))
-        .extracting(DataFile::rowCount)
-        .containsExactly(3L);
-    assertThat(listFiles(OutlierFiles.SEALED_LEVEL)).hasSizeBetween(2, 4);
+    assertThat(listFiles(HistoryLevels.LATER)).extracting(DataFile::rowCount).containsExactly(2L);
+    assertThat(listFiles(HistoryLevels.EARLIER)).extracting(DataFile::rowCount).containsExactly(3L);
+    assertThat(listFiles(HistoryLevels.SEALED)).hasSizeBetween(2, 4);
   }
 
   @ParameterizedTest
@@ -161,7 +159,7 @@ class TimeOutliersTest {
 
     sealAllFiles(memoryBytes);
 
-    assertThat(listFiles(OutlierFiles.SEALED_LEVEL).stream().mapToLong(DataFile::rowCount).sum())
+    assertThat(listFiles(HistoryLevels.SEALED).stream().mapToLong(DataFile::rowCount).sum())
         .isEqualTo(2 * ROWS_PER_SEAL);
   }
 
@@ -181,7 +179,7 @@ class TimeOutliersTest {
     Table current = warehouse.getTable(table);
     List<FileEntry> dense =
         current.listEntries(Filter.all()).stream()
-            .filter(entry -> FileWeights.getFile(entry).level() == OutlierFiles.SEALED_LEVEL)
+            .filter(entry -> FileWeights.getFile(entry).level() == HistoryLevels.SEALED)
             .toList();
     try (InternalSession session = openSession()) {
       String sql = "SELECT c2 FROM " + session.bindFiles(current.getSchema().columns(), dense);
@@ -242,8 +240,7 @@ class TimeOutliersTest {
     Table current = warehouse.getTable(table);
     List<FileEntry> inputs = current.listEntries(Filter.all());
     CompactionPlan plan =
-        new CompactionPlan(
-            current, inputs, CompactionPlan.Output.STANDALONE, OutlierFiles.SEALED_LEVEL);
+        new CompactionPlan(current, inputs, CompactionPlan.Output.STANDALONE, HistoryLevels.SEALED);
     long version = warehouse.getLatest().getVersion();
     try (InternalSession session = openSession()) {
       warehouse.commit(
@@ -256,6 +253,7 @@ class TimeOutliersTest {
                         new FileWeights(MAX_OUTPUT_BYTES),
                         new MergeMemory(memoryBytes),
                         session,
+                        this::openSession,
                         stager)
                     .writeOutputs();
             return List.of(

@@ -20,6 +20,7 @@ import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -173,7 +174,7 @@ final class JavaRunContext implements ExecutionContext, ScanContext {
   }
 
   @Override
-  public Optional<byte[]> findLocalFile(FileLocation location) {
+  public Optional<ByteBuffer> findLocalFile(FileLocation location) {
     return context.localFiles().apply(location);
   }
 

@@ -95,8 +95,8 @@ final class Session implements InternalSession {
 
   @Override
   public BatchSource openLiveRows(
-      Table table, List<Column> columns, Collection<FileEntry> entries) {
-    return sources.openScan(createRequest(table, columns, entries));
+      Table table, List<Column> columns, Collection<FileEntry> entries, Filter filter) {
+    return sources.openScan(createRequest(table, columns, entries).withAddedFilter(filter));
   }
 
   private static ScanRequest createRequest(

@@ -8,6 +8,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.vector.Batch;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ final class StatementScanContext implements ScanContext {
   }
 
   @Override
-  public Optional<byte[]> findLocalFile(FileLocation location) {
+  public Optional<ByteBuffer> findLocalFile(FileLocation location) {
     return context.localFiles().apply(location);
   }
 

@@ -19,6 +19,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.RequestType;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -148,7 +149,9 @@ class RowChangesTest extends EngineTestBase {
                   ProvisionalSnapshots.apply(warehouse.getSnapshot(), List.of(write)),
                   AccessPolicy.ALLOW_ALL)
               .setLocalFiles(
-                  location -> Optional.ofNullable(warehouse.getStagedFiles().get(location)))
+                  location ->
+                      Optional.ofNullable(warehouse.getStagedFiles().get(location))
+                          .map(ByteBuffer::wrap))
               .build();
       assertThat(query(context, "FROM f.t")).isEqualTo(Integer.toString(value));
     }

@@ -69,6 +69,16 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
         : Arrays.copyOfRange(bytes, index, index + getLength());
   }
 
+  /** Verifies and returns this range, given the whole {@code file}. */
+  byte[] extractContent(ByteBuffer file) {
+    if (file.hasArray()) {
+      return extractContent(file.array(), location.offset() - file.arrayOffset());
+    }
+    byte[] requested = new byte[(int) (getRequestEnd() - getRequestStart())];
+    file.get((int) (getRequestStart() - location.offset()), requested);
+    return extractContent(requested, getRequestStart());
+  }
+
   /** Includes the checksums, because an imported object can be replaced and imported again. */
   String computeCacheName() {
     Hasher hasher =

@@ -291,9 +291,7 @@ public final class FileStore {
   }
 
   private static Optional<byte[]> findLocalContent(ScanContext context, FileRange range) {
-    return context
-        .findLocalFile(range.location())
-        .map(file -> range.extractContent(file, range.location().offset()));
+    return context.findLocalFile(range.location()).map(range::extractContent);
   }
 
   private Optional<byte[]> findCachedContent(FileRange range) {

@@ -8,6 +8,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.vector.Batch;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ final class WriterContext implements ScanContext {
   }
 
   @Override
-  public Optional<byte[]> findLocalFile(FileLocation location) {
+  public Optional<ByteBuffer> findLocalFile(FileLocation location) {
     return Optional.empty();
   }
 

@@ -9,6 +9,7 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.vector.Batch;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Optional;
@@ -47,7 +48,7 @@ final class BackgroundContext implements ScanContext {
   }
 
   @Override
-  public Optional<byte[]> findLocalFile(FileLocation location) {
+  public Optional<ByteBuffer> findLocalFile(FileLocation location) {
     return Optional.empty();
   }
 

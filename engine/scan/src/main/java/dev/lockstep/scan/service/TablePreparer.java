@@ -2,6 +2,7 @@ package dev.lockstep.scan.service;
 
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheBudget;
@@ -170,7 +171,10 @@ final class TablePreparer {
     for (FileHandle file : files) {
       // A new deletion vector is no reason to read a file that no scan has, and most rows of a
       // merged file belong to other shards.
-      if (!isDivided && (!file.getFile().hasDeletionVector() || file.peekSegments() != null)) {
+      if (isColdHistory(file.getFile())) {
+        ranges.addAll(store.selectRemoteRanges(context, file.listRequiredRanges()));
+      } else if (!isDivided
+          && (!file.getFile().hasDeletionVector() || file.peekSegments() != null)) {
         ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
         decodedFiles.add(file);
       }
@@ -203,6 +207,15 @@ final class TablePreparer {
                 var _ = segment.touchColumns(groupColumns);
               });
         });
+  }
+
+  /** Each tier rewrites all rows, whose columns would only displace those that scans have read. */
+  private boolean isColdHistory(DataFile file) {
+    return file.level() >= DataFile.MIN_HISTORY_LEVEL
+        && !file.hasDeletionVector()
+        && view.getPrimaryKey().isEmpty()
+        && view.getRowCount() * watch.getScannedColumnCount() * TYPICAL_VALUE_BYTES
+            > store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
   }
 
   /** Fetches {@code columns} of as many {@code files} as fit the budget, for {@code decoder}. */

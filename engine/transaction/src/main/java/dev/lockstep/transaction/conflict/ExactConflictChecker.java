@@ -28,6 +28,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -259,7 +260,8 @@ public final class ExactConflictChecker implements ConflictChecker {
     }
     QueryContext context =
         QueryContext.builder(snapshot, AccessPolicy.ALLOW_ALL)
-            .setLocalFiles(location -> Optional.ofNullable(ownFiles.get(location)))
+            .setLocalFiles(
+                location -> Optional.ofNullable(ownFiles.get(location)).map(ByteBuffer::wrap))
             .build();
     try {
       TableCheck check =

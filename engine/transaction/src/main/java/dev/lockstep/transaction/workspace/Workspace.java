@@ -30,6 +30,7 @@ import dev.lockstep.staging.FutureLimit;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.staging.Stager;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -212,7 +213,8 @@ public final class Workspace {
         QueryContext.builder(getSnapshot().withObserver(observer), rights.readPolicy())
             .setNow(now)
             .setCancellation(cancellation)
-            .setLocalFiles(location -> Optional.ofNullable(packedFiles.get(location)))
+            .setLocalFiles(
+                location -> Optional.ofNullable(packedFiles.get(location)).map(ByteBuffer::wrap))
             .build());
   }
 

@@ -126,6 +126,7 @@ public final class ComponentMetrics {
         "Deletion vectors that compaction wrote",
         source.deletionVectorCount::sum);
     metrics.addCounter("seal_steps", "Merges of large commits started", source.sealStepCount::sum);
+    metrics.addCounter("tier_merges", "Merges of history by key range", source.tierMergeCount::sum);
     metrics.addCounter(
         "outlier_files", "Files of rows with outlying times", source.outlierFileCount::sum);
     metrics.addCounter(
