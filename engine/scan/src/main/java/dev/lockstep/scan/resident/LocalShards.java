@@ -1,6 +1,7 @@
 package dev.lockstep.scan.resident;
 
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.shard.ShardAssignment;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.Table;
@@ -20,17 +21,21 @@ public final class LocalShards {
   }
 
   public TableShard findShard(Table table) {
-    ShardAssignment assignment = findAssignment(table);
+    ShardAssignment assignment = findAssignment(table.getName());
     return assignment == null ? TableShard.WHOLE : assignment.selectRows(table.getSchema());
   }
 
   /** Returns about the fraction of the rows of {@code table} that this node holds. */
   double getShare(Table table) {
-    ShardAssignment assignment = findAssignment(table);
+    ShardAssignment assignment = findAssignment(table.getName());
     return assignment == null ? 1 : assignment.share();
   }
 
-  private @Nullable ShardAssignment findAssignment(Table table) {
-    return finder.apply(Identifiers.normalize(table.getName().dataset()));
+  boolean isSharded(TableName table) {
+    return findAssignment(table) != null;
+  }
+
+  private @Nullable ShardAssignment findAssignment(TableName table) {
+    return finder.apply(Identifiers.normalize(table.dataset()));
   }
 }

@@ -110,11 +110,10 @@ public final class ResidentTables {
   private Optional<RollupSplit> splitByRollup(
       ScanContext context, ScanRequest request, RollupRequest rollup) {
     LiveRowScan files = fileScanner.apply(context, request);
-    TableResidency residency = tablesById.get(request.table().getId());
-    if (residency == null
-        || (LookupColumns.findLookup(request.filter()).isEmpty() && !readsOwnShard(request))) {
+    if (LookupColumns.findLookup(request.filter()).isEmpty() && !readsOwnShard(request)) {
       return files.splitByRollup(rollup);
     }
+    TableResidency residency = getOrCreateResidency(request.table());
     residency.getDemand().recordViewScan(ScanSample.of(request, request.table().getSchema()));
     List<Scan> replacements = new ArrayList<>(1);
     return files
@@ -323,9 +322,18 @@ public final class ResidentTables {
         .toList();
   }
 
-  /** Returns the newest known version of each scanned table of {@code dataset}. */
+  /** Returns false for a table of a sharded dataset that is neither resident nor scanned often. */
+  public boolean needsNewFiles(TableName name) {
+    TableResidency residency = tablesByName.get(name);
+    return residency == null
+        ? !environment.assignments().isSharded(name)
+        : residency.needsNewFiles();
+  }
+
+  /** Returns the newest known version of each table of {@code dataset} that needs its new files. */
   public List<Table> listScannedTables(String dataset) {
     return streamResidencies(dataset)
+        .filter(TableResidency::needsNewFiles)
         .map(residency -> residency.getDemand().getNewestTable())
         .toList();
   }

@@ -35,6 +35,9 @@ final class TableDemand {
   /** The scan rate is a moving average over about this many ticks. */
   private static final int RATE_TICK_COUNT = 60;
 
+  /** See {@link #isScannedOften}. */
+  private static final int MIN_FREQUENT_SCAN_COUNT = 5;
+
   private final MonotonicClock clock;
   private final boolean isEager;
   private final Deque<ScanSample> samples = new ArrayDeque<>();
@@ -80,6 +83,7 @@ final class TableDemand {
     }
     viewSamples.add(sample);
     recentScanCount++;
+    lastScanNanos = clock.getNanos();
   }
 
   /** A later manifest of the same content is retained for longer. */
@@ -105,6 +109,11 @@ final class TableDemand {
 
   synchronized double getRecentScanCount() {
     return recentScanCount;
+  }
+
+  /** Returns whether the table has several scans a minute. */
+  synchronized boolean isScannedOften() {
+    return isEager || recentScanCount >= MIN_FREQUENT_SCAN_COUNT;
   }
 
   synchronized boolean isIdle() {

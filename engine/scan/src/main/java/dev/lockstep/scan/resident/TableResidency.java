@@ -243,6 +243,16 @@ final class TableResidency {
     }
   }
 
+  /**
+   * Returns whether the table's commits are worth receiving. Every owner of a sharded dataset would
+   * otherwise get all the tables that a rare statement reads.
+   */
+  boolean needsNewFiles() {
+    return resident.get() != null
+        || demand.isScannedOften()
+        || !environment.assignments().isSharded(demand.getNewestTable().getName());
+  }
+
   /** Returns whether a load is running, or the resident rows lack keys that the node holds. */
   boolean isLoading() {
     ResidentTable current = resident.get();
@@ -288,7 +298,7 @@ final class TableResidency {
   private void runPlan() {
     try {
       ResidentTable current = resident.get();
-      if (current == null && !demand.mayLoad()) {
+      if (current == null && !(demand.mayLoad() && needsNewFiles())) {
         return;
       }
       ScanContext context = environment.contexts().get();

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.service;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -42,9 +44,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -322,7 +322,9 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   private @Nullable TableWatch findPreparedWatch(TableName name) {
     CommitFollower follower = followers.get(Identifiers.normalize(name.dataset()));
     TableWatch watch = follower == null ? null : follower.getWatches().get(name);
-    return watch != null && (watch.readsNewFiles() || !residentTables.isResident(name))
+    return watch != null
+            && residentTables.needsNewFiles(name)
+            && (watch.readsNewFiles() || !residentTables.isResident(name))
         ? watch
         : null;
   }
@@ -416,14 +418,8 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
 
   @Override
   public Map<TableName, TableShard> listScannedShards(String dataset) {
-    List<Table> tables = new ArrayList<>(residentTables.listScannedTables(dataset));
-    findFollower(dataset)
-        .ifPresent(
-            follower ->
-                follower.getWatches().values().forEach(watch -> tables.add(watch.getTable())));
-    Map<TableName, TableShard> shards = new HashMap<>();
-    tables.forEach(table -> shards.put(table.getName(), localShards.findShard(table)));
-    return shards;
+    return residentTables.listScannedTables(dataset).stream()
+        .collect(toMap(Table::getName, localShards::findShard, (first, _) -> first));
   }
 
   public OptionalInt findLookupColumn(long tableId) {

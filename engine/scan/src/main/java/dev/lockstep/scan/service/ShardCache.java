@@ -17,6 +17,6 @@ public interface ShardCache {
   /** Adapts the resident rows of {@code dataset} to its keys. Returns whether a load is running. */
   boolean applyShardAssignment(String dataset);
 
-  /** Returns the rows that this node holds of each recently scanned table of {@code dataset}. */
+  /** Returns the rows that this node holds of each often scanned table of {@code dataset}. */
   Map<TableName, TableShard> listScannedShards(String dataset);
 }

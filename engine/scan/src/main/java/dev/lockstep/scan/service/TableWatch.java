@@ -81,13 +81,9 @@ final class TableWatch {
     return latest.getTable().getId();
   }
 
-  Table getTable() {
-    return latest.getTable();
-  }
-
   /** Returns whether the node holds only some keys of the table. */
   boolean isDivided() {
-    return !localShards.findShard(getTable()).isWhole();
+    return !localShards.findShard(latest.getTable()).isWhole();
   }
 
   boolean isIdle() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses the owners of shards in one round of planning, by their memory. Not thread-safe. */
 final class ShardPlacement {
@@ -115,9 +116,10 @@ final class ShardPlacement {
               count == 0
                   || (count < MIN_OWNER_COUNT && shardBytesByMember.size() == MIN_OWNER_COUNT + 1);
           // The last shard must still find free nodes in two zones, or else two nodes to share.
-          Multiset<String> freeZones =
-              ranking.stream()
-                  .filter(not(busyMembers::contains))
+          Multiset<String> unpairedZones =
+              Stream.concat(
+                      ranking.stream().filter(not(busyMembers::contains)),
+                      owners.stream().filter(list -> list.size() == 1).map(List::getFirst))
                   .map(Member::zone)
                   .collect(toImmutableMultiset());
           List<Member> nextOwners = owners.get((index + 1) % owners.size());
@@ -128,7 +130,7 @@ final class ShardPlacement {
                           member -> owners.stream().filter(list -> list.contains(member)).count())
                       .thenComparing(member -> !nextOwners.contains(member))
                       .thenComparing(orderCandidates(demand, chosen, servedKeys::containsKey))
-                      .thenComparingInt(member -> -freeZones.count(member.zone())))
+                      .thenComparingInt(member -> -unpairedZones.count(member.zone())))
               .ifPresent(
                   member -> {
                     chosen.add(member);

@@ -183,7 +183,7 @@ class ShardPlannerTest {
   @Test
   void addsOwnersOnlyToBusyShard() {
     startDataset(20, 2.8);
-    getShards().shards().getFirst().owners().forEach(owner -> coresByMember.put(owner, 0.6));
+    getShards().shards().getFirst().owners().forEach(owner -> coresByMember.put(owner, 0.8));
 
     runRounds(40);
 

@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.cluster.membership.ClusterView;
+import dev.lockstep.cluster.membership.DatasetShards;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
@@ -20,6 +21,7 @@ import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.fragment.FragmentCluster;
 import dev.lockstep.query.fragment.FragmentRequest;
@@ -74,7 +76,23 @@ public final class RemoteFragments {
 
       @Override
       public List<Shard> listShards(Table table) {
-        return List.of();
+        DatasetShards shards = view.get().findShards(table.getName().dataset()).orElse(null);
+        Column key =
+            shards == null ? null : shards.key().findColumn(table.getSchema()).orElse(null);
+        if (shards == null || key == null) {
+          return List.of();
+        }
+        // The workers may come from an earlier view.
+        return shards.shards().stream()
+            .map(
+                shard ->
+                    new Shard(
+                        shard.range().toFilter(key.id()),
+                        shard.owners().stream()
+                            .map(Member::name)
+                            .filter(membersByName.get()::containsKey)
+                            .toList()))
+            .toList();
       }
 
       @Override
