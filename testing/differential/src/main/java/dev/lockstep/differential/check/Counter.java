@@ -1,14 +1,21 @@
 package dev.lockstep.differential.check;
 
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What a run counts, to show how much of it was a real comparison. */
 public enum Counter {
   HISTORIES,
   COMMITS,
   COMPACTIONS,
-  /** Those that the nodes have written since they started. */
+  // These are the nodes' counters since they started.
+  SEAL_STEPS,
+  OUTLIER_FILES,
   DELETION_VECTORS,
-  /** The nodes' scans of resident rows since they started. */
+  PAGE_SELECTIONS,
   RESIDENT_SCANS,
+  FRAGMENTS,
   /** Results that were compared and equal. */
   EQUAL_RESULTS,
   /** Of the equal results, those with at least one row. */
@@ -25,5 +32,8 @@ public enum Counter {
   /** Statements that the cluster refused because FULL JOIN would round a merged column. */
   ROUNDING_REFUSALS,
   /** Statements that the cluster refused, and that have an expression that fails on a live row. */
-  ORDER_DEPENDENT_ERRORS
+  ORDER_DEPENDENT_ERRORS;
+
+  /** Each equals the sum of the nodes' metric of the same name. */
+  static final Set<Counter> METRICS = Sets.immutableEnumSet(EnumSet.range(SEAL_STEPS, FRAGMENTS));
 }

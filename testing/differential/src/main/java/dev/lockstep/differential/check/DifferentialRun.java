@@ -1,5 +1,6 @@
 package dev.lockstep.differential.check;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -99,12 +100,10 @@ public record DifferentialRun(
       for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, worker))) {
         future.get();
       }
-      counters.add(
-          Counter.DELETION_VECTORS,
-          Math.toIntExact(client.sumMetric("lockstep_deletion_vectors_total")));
-      counters.add(
-          Counter.RESIDENT_SCANS,
-          Math.toIntExact(client.sumMetric("lockstep_resident_scans_total")));
+      for (Counter counter : Counter.METRICS) {
+        String metricName = "lockstep_" + Ascii.toLowerCase(counter.name()) + "_total";
+        counters.add(counter, Math.toIntExact(client.sumMetric(metricName)));
+      }
     }
     return new Summary(failedSeeds.stream().sorted().toList(), counters);
   }

@@ -14,6 +14,9 @@ public final class HistoryGenerator {
   /** In every seed that is a multiple of this, that table grows until DuckDB reads its files. */
   private static final int PARQUET_TABLE_PERIOD = 32;
 
+  /** This seed, and every 16th after it, ends with {@link TelemetrySteps}. */
+  private static final int TELEMETRY_SEED = 12;
+
   private static final int GROWTH_ROW_COUNT = 800_000;
   private static final int PHASE_COUNT = 2;
   private static final int CHANGES_PER_PHASE = 14;
@@ -58,6 +61,11 @@ public final class HistoryGenerator {
           .filter(Table::isLarge)
           .findFirst()
           .ifPresent(generator::addVectorDeletes);
+    }
+    if (seed % (2 * LARGE_TABLE_PERIOD) == TELEMETRY_SEED) {
+      generator.steps.addAll(
+          new TelemetrySteps(generator.choices, generator.schema, generator.features)
+              .generateSteps());
     }
     return List.copyOf(generator.steps);
   }
