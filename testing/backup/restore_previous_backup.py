@@ -1,6 +1,6 @@
 """Checks that a warehouse and a backup of the previous release have the same state in this one.
 
-Usage: restore_previous_backup.py PREVIOUS_LAUNCHER CURRENT_LAUNCHER NEW_DIRECTORY
+Usage: restore_previous_backup.py PREVIOUS_COMMIT PREVIOUS_LAUNCHER CURRENT_LAUNCHER NEW_DIRECTORY
 """
 
 import sys
@@ -23,6 +23,7 @@ import lockstep
 
 BACKUP_URI = "s3://backups/previous"
 CLUSTER_OPTIONS = ["--catalog-nodes=1", "--jvm-option=-Xmx1g"]
+COMMITS_WITHOUT_VECTORS = ["c69b73ef", "b2c60c28"]
 SCHEMA = [
     "CREATE SCHEMA d",
     "CREATE TABLE d.keyed (id BIGINT PRIMARY KEY, name VARCHAR)",
@@ -88,7 +89,8 @@ def check_state(
 
 
 def main() -> None:
-    previous_launcher, launcher, directory = map(Path, sys.argv[1:])
+    previous_launcher, launcher, directory = map(Path, sys.argv[2:])
+    has_vectors = sys.argv[1] not in COMMITS_WITHOUT_VECTORS
     previous = LocalCluster(previous_launcher, directory / "original")
     upgraded = LocalCluster(launcher, previous.directory)
     restored = LocalCluster(launcher, directory / "restored")
@@ -97,10 +99,12 @@ def main() -> None:
         exit_stack.callback(restored.stop_processes)
         prefixes = ["backup-prefixes=s3://backups/", f"import-prefixes=s3://{IMPORT_BUCKET}/"]
         node_options = [f"--node-option={option}" for option in prefixes]
+        if has_vectors:  # Small files also give these tables levels and outlier files.
+            node_options.append("--node-option=compacted-file-size=1MiB")
         previous.run_command("cluster", "up", "--nodes=1", *CLUSTER_OPTIONS, *node_options)
         write_state(previous)
         telemetry = TelemetryState()
-        telemetry.write_state(previous)
+        telemetry.write_state(previous, has_vectors=has_vectors)
         tokens = [
             previous.read_records("token", "create", name, "--read=d")[0]
             for name in ("valid", "revoked")

@@ -1,6 +1,7 @@
 """Tables of every kind and type, and keys of every input format, that an upgrade must keep."""
 
 import json
+import time
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -23,6 +24,7 @@ EXPECTED_DATASET = "expected"
 TAG = "loaded"
 TIME_US = 1_790_000_000 * 10**6
 RETRY_LAYOUT_SEEDS = (0, 101)
+VECTOR_TIMEOUT_S = 180
 
 
 def create_write(table: str, seed: int, row_count: int, input_format: str = "arrow") -> Operation:
@@ -81,6 +83,14 @@ def commit_operations(cluster: LocalCluster, key: str, operations: list[Operatio
     return int(outcome["version"])
 
 
+def wait_for_vectors(cluster: LocalCluster) -> None:
+    deadline = time.monotonic() + VECTOR_TIMEOUT_S
+    node = cluster.list_processes("node")[0]
+    while "\nlockstep_deletion_vectors_total 0" in cluster.fetch_text(node, "/metrics"):
+        assert time.monotonic() < deadline, "the previous release wrote no deletion vector"
+        time.sleep(1)
+
+
 def run_copy(cluster: LocalCluster, copy_format: str, content: bytes) -> str | None:
     """Returns the committed version of a keyed ``COPY``, or the SQLSTATE of its error."""
     with psycopg.connect(
@@ -130,7 +140,7 @@ class TelemetryState:
     """Requests for finished keys, with their expected responses."""
     copy_versions: dict[str, str | None] = field(default_factory=dict)
 
-    def write_state(self, cluster: LocalCluster) -> None:
+    def write_state(self, cluster: LocalCluster, *, has_vectors: bool) -> None:
         commit_operations(cluster, "definitions", list_definitions(DATASET))
         for seed in range(2):
             writes = [
@@ -161,6 +171,8 @@ class TelemetryState:
         ]
         for index, change in enumerate(changes):
             commit_operations(cluster, f"change-{index}", [change])
+        if has_vectors:
+            wait_for_vectors(cluster)
         clone = lockstep.Sql(f"CREATE SCHEMA {EXPECTED_DATASET} CLONE {DATASET}")
         cluster.create_client().commit("clone", [clone])
         commit_operations(cluster, "expected", list_later_operations(EXPECTED_DATASET))

@@ -109,7 +109,8 @@ final class TelemetrySteps {
     return Step.Write.of(
         expressions.buildStatement(
             "%s WHERE %s = %s AND %s"
-                .formatted(statement, tenant.name(), drawTenant(), generatePredicate(expressions))));
+                .formatted(
+                    statement, tenant.name(), drawTenant(), generatePredicate(expressions))));
   }
 
   private Step generateRead() {
