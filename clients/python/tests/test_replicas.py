@@ -28,6 +28,7 @@ class FakeNode(ThreadingHTTPServer):
         self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
         self.advertised_url = self.url
         self.is_frozen = False
+        self.is_impaired = False
         self.refusal_count = 0
         self.probes = threading.Semaphore(0)
         self.resumption = threading.Event()
@@ -67,6 +68,8 @@ class Handler(BaseHTTPRequestHandler):
         self.send_response_only(200)
         self.send_header("Lockstep-Version", str(self.server.server_port))
         self.send_header("Lockstep-Preferred-Nodes", self.server.advertised_url)
+        if self.server.is_impaired:
+            self.send_header("Lockstep-Node-Impaired", "true")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -167,6 +170,17 @@ def test_leaves_a_frozen_node_until_it_answers_again(start_node: NodeFactory) ->
     while client.query("SELECT 1").version != frozen.server_port:
         other.refusal_count = 1
         assert time.monotonic() < deadline
+
+
+def test_leaves_an_impaired_node_after_its_answer(start_node: NodeFactory) -> None:
+    nodes = {node.server_port: node for node in (start_node(None), start_node(None))}
+    client = lockstep.Client([node.url for node in nodes.values()], "token")
+    impaired = nodes.pop(client.query("SELECT 1").version)
+
+    impaired.is_impaired = True
+
+    ports = [client.query("SELECT 1").version for _ in range(3)]
+    assert ports == [impaired.server_port, *nodes, *nodes]
 
 
 def test_keeps_a_request_while_no_other_node_answers(start_node: NodeFactory) -> None:

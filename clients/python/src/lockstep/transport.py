@@ -143,6 +143,8 @@ class Transport:
             node = self._nodes[node_index]
             result = self._try_node(node, request, abandoned_count < _MAX_ABANDONED_ATTEMPTS)
             if isinstance(result, Response):
+                if "Lockstep-Node-Impaired" in result.headers:
+                    self._node_index = (node_index + 1) % len(self._nodes)
                 return result
             failure = result.error
             delay_s = compute_backoff(retry_count // len(self._nodes)) + result.retry_after_s

@@ -48,6 +48,7 @@ class UnreachableSequencerTest {
   private final Set<String> namesWithPutLimit = ConcurrentHashMap.newKeySet();
   private final Multiset<String> failedPutCountsByName = ConcurrentHashMultiset.create();
   private final Multiset<String> reachabilityChecksByName = ConcurrentHashMultiset.create();
+  private final Set<String> slowNames = ConcurrentHashMap.newKeySet();
   private final Set<String> namesWithoutStore = ConcurrentHashMap.newKeySet();
   private volatile ErrorCode putErrorCode = ErrorCode.UNAVAILABLE;
   private volatile Duration standbyPutLatency = Duration.ZERO;
@@ -99,6 +100,18 @@ class UnreachableSequencerTest {
 
     waitUntil(getNode(STANDBY)::isSequencer);
     assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void resignsForSlownessOnlyToAStandbyThatIsNotSlow() {
+    slowNames.addAll(Set.of(FIRST, STANDBY));
+    startNodes(Set.of());
+    waitUntil(() -> requestCountsByTarget.count(STANDBY) >= 5);
+    assertThat(Lease.readLatest(catalog).holder().name()).isEqualTo(FIRST);
+
+    slowNames.remove(STANDBY);
+
+    waitUntil(getNode(STANDBY)::isSequencer);
   }
 
   @Test
@@ -282,6 +295,11 @@ class UnreachableSequencerTest {
           @Override
           public boolean isSelfUnreachable() {
             return name.equals(FIRST) && isFirstSelfUnreachable;
+          }
+
+          @Override
+          public boolean isSelfSlow() {
+            return slowNames.contains(name);
           }
 
           @Override

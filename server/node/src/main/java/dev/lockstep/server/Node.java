@@ -61,7 +61,8 @@ public final class Node implements AutoCloseable {
         services.tokens(),
         network.cors(),
         services.admission(),
-        services.metrics());
+        services.metrics(),
+        services.membership()::hasOwnFault);
 
     WarmUp warmUp =
         shutdown.add(new WarmUp(config, services, warmUpClients, MonotonicClock.SYSTEM));

@@ -7,10 +7,12 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.cluster.CatalogAccessCheck;
 import dev.lockstep.cluster.ImpairmentCheck;
+import dev.lockstep.cluster.PeerChecks;
 import dev.lockstep.cluster.ReachabilityCheck;
 import dev.lockstep.cluster.SequencerRpc;
 import dev.lockstep.cluster.SharedFaultCheck;
 import dev.lockstep.cluster.SharedStoreCheck;
+import dev.lockstep.cluster.SlownessCheck;
 import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
 import dev.lockstep.cluster.feed.FilePusher;
@@ -133,6 +135,7 @@ final class NodeAssembly {
   private final Pusher pusher;
   private final Membership membership;
   private final ReachabilityCheck reachability;
+  private final SlownessCheck slowness;
   private final SharedStoreCheck storeCheck;
   private final StoreMoveCheck moveCheck;
   private final FilePusher filePusher;
@@ -191,6 +194,7 @@ final class NodeAssembly {
     membership = new Membership(self, backends.catalog(), rpcServer, rpcClient, CLOCK);
     reachability =
         new ReachabilityCheck(self.rpcAddress(), backends.catalog(), rpcServer, rpcClient);
+    slowness = new SlownessCheck(membership, rpcServer, rpcClient, SCHEDULER);
     storeCheck = new SharedStoreCheck(backends.store(), rpcServer, rpcClient, self.rpcAddress());
     filePusher = new FilePusher(getViewFor(Optimization.FILE_PUSH), pusher, CLOCK);
     feedPublisher = new FeedPublisher(getViewFor(Optimization.CHANGE_FEED), pusher, filePusher);
@@ -257,8 +261,7 @@ final class NodeAssembly {
   }
 
   NodeServices startServices() throws IOException {
-    shutdown.add(reachability).start();
-    shutdown.add(new ImpairmentCheck(membership, backends.store(), rpcClient)).start();
+    startPeerChecks();
     Catalog catalog = backends.catalog();
     // The sequencer's recovery needs the resolver, which needs the commit service.
     CompletableFuture<ConflictChecker> recoveryChecker = new CompletableFuture<>();
@@ -303,9 +306,10 @@ final class NodeAssembly {
     ClusterStatements clusterStatements =
         new ClusterStatements(statements, membership, rpcServer, rpcClient);
     SystemTables systemTables = startSystemTables(resolver, queryLog, maintenance);
+    ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
     ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
-    addLoadGauges(admission);
+    ComponentMetrics.registerLoad(metrics, admission, membership);
     return new NodeServices(
         tokens,
         admission,
@@ -335,9 +339,19 @@ final class NodeAssembly {
         uploadDirectory);
   }
 
+  private void startPeerChecks() {
+    shutdown.add(reachability).start();
+    shutdown.add(new ImpairmentCheck(membership, backends.store(), rpcClient)).start();
+    shutdown.add(slowness).start();
+    ComponentMetrics.registerSlowness(metrics, slowness.getDetector());
+  }
+
   private SnapshotSource createSnapshotSource(SnapshotResolver resolver, HeadTracker heads) {
     LatestVersionMonitor monitor = shutdown.add(LatestVersionMonitor.start(heads, SCHEDULER));
-    return new SnapshotSource(resolver, followFeed(heads), nodeCache, monitor);
+    SnapshotSource snapshots = new SnapshotSource(resolver, followFeed(heads), nodeCache, monitor);
+    metrics.addCounter(
+        "stale_reads", "Versions opened within max_staleness_ms", snapshots::getStaleReadCount);
+    return snapshots;
   }
 
   private SystemTables startSystemTables(
@@ -374,17 +388,6 @@ final class NodeAssembly {
 
   StoreWatch createStoreWatch(Runnable stopAction) {
     return new StoreWatch(storeCheck, moveCheck, membership, stopAction);
-  }
-
-  private void addLoadGauges(Admission admission) {
-    ComponentMetrics.registerEngine(metrics, engine);
-    metrics.addGauge(
-        "request_memory.bytes",
-        "Heap that requests have reserved",
-        engine.getMemoryBudget()::getUsedBytes);
-    metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
-    metrics.addGauge(
-        "members", "Nodes in the view", () -> membership.getView().getMembers().size());
   }
 
   private LocalExecutor createExecutor(
@@ -428,7 +431,6 @@ final class NodeAssembly {
     }
     new ForwardedQueryHandler(executor, warmer, admission).register(rpcServer);
     QueryQueue queue = admission.getQueryQueue();
-    RequestQueue requestQueue = admission.getRequestQueue();
     QueryService queries =
         new QueryService(
             executor,
@@ -438,15 +440,7 @@ final class NodeAssembly {
             rpcClient,
             () -> queue.getQueuedCount() > 0);
     queries.registerMetrics(metrics);
-    metrics.addGauge(
-        "queued_requests",
-        "Requests that wait for a core",
-        () -> queue.getQueuedCount() + scheduler.getWaiterCount());
-    metrics.addCounter(
-        "refused_requests",
-        "Requests that got no core",
-        () ->
-            queue.getRefusalCount() + requestQueue.getRefusalCount() + scheduler.getRefusalCount());
+    ComponentMetrics.registerQueues(metrics, admission, scheduler);
     return queries;
   }
 
@@ -515,7 +509,7 @@ final class NodeAssembly {
         CommitConfig.of(
                 identity, storeCheck.guardTransport(SequencerRpc.createTransport(rpcClient)))
             .withZone(config.zone())
-            .withPeers(reachability)
+            .withPeers(new PeerChecks(reachability, slowness))
             .withWitnesses(backends.witnesses())
             .withHooks(hooks)
             .withSequencerDuty(config.duties().contains(Duty.SEQUENCER));

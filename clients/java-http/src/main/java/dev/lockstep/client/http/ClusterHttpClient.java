@@ -212,6 +212,9 @@ public final class ClusterHttpClient implements AutoCloseable {
         int index = selectNodeIndex();
         HttpResponse<InputStream> response = tryNode(urls.get(index), policy.healthTimeout);
         if (response != null) {
+          if (response.headers().firstValue("Lockstep-Node-Impaired").isPresent()) {
+            nodeIndex.compareAndSet(index, (index + 1) % urls.size());
+          }
           return response;
         }
         nodeIndex.compareAndSet(

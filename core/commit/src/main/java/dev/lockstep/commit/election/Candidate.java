@@ -40,6 +40,9 @@ public final class Candidate implements AutoCloseable {
   /** The head start of the hot standby. */
   private static final Duration YIELD_DELAY = Duration.ofMillis(200);
 
+  /** The head start of all other standbys over a slow one. */
+  private static final Duration SLOW_YIELD_DELAY = Duration.ofSeconds(1);
+
   /** A slower poll has waited for the catalog, as in its election, and so has the sequencer. */
   private static final Duration MAX_POLL_DURATION = Duration.ofMillis(400);
 
@@ -59,6 +62,7 @@ public final class Candidate implements AutoCloseable {
 
   private volatile long progressAtNanos;
   private volatile boolean isYielding;
+  private volatile boolean isSlow;
 
   public Candidate(Catalog catalog, NodeIdentity identity, String zone, Scheduler scheduler) {
     this.catalog = catalog;
@@ -124,7 +128,12 @@ public final class Candidate implements AutoCloseable {
 
   /** Returns for how long this node leaves a vacant epoch to another standby. */
   public Duration getYieldDelay() {
-    return isYielding ? YIELD_DELAY : Duration.ZERO;
+    return isSlow ? SLOW_YIELD_DELAY : isYielding ? YIELD_DELAY : Duration.ZERO;
+  }
+
+  /** Sets whether this node is much slower than its peers. */
+  public void setSlow(boolean newIsSlow) {
+    isSlow = newIsSlow;
   }
 
   private Deadline getSuspicionTime() {

@@ -21,4 +21,9 @@ public interface ClusterPeers {
   default boolean isUnreachableForPeers() {
     return isSelfUnreachable();
   }
+
+  /** Returns whether this node is much slower than its peers, whatever its load. */
+  default boolean isSelfSlow() {
+    return false;
+  }
 }

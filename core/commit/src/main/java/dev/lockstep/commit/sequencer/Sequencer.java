@@ -18,6 +18,7 @@ import dev.lockstep.commit.runtime.Signal;
 import dev.lockstep.commit.sequencer.failover.ResignationPolicy;
 import dev.lockstep.commit.sequencer.failover.SequencerMonitor;
 import dev.lockstep.commit.sequencer.failover.SequencerObserver;
+import dev.lockstep.commit.sequencer.failover.SlowTermPolicy;
 import dev.lockstep.commit.sequencer.failover.StandbyFeed;
 import dev.lockstep.commit.sequencer.failover.StandbyWarmer;
 import dev.lockstep.commit.sequencer.failover.StoreProbe;
@@ -137,7 +138,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private SequencerResponse createResponse(SequencerRequest request) {
     if (request.hasVoteOnEpoch()) {
       StandbyFeed feed = standbyFeed;
-      boolean hasOtherHotStandby = feed != null && !feed.recordProbe(request.getStandbyAddress());
+      boolean hasOtherHotStandby =
+          feed != null
+              && !feed.recordProbe(request.getStandbyAddress(), request.getIsStandbySlow());
       boolean isFailing = isEpochFailing(request.getVoteOnEpoch(), request.getStandbyAddress());
       if (!isFailing && request.getIsLongPoll()) {
         scheduler.sleep(SequencerMonitor.PROBE_INTERVAL);
@@ -150,6 +153,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     if (request.hasExchangeClocks()) {
       return SequencerResponse.newBuilder()
           .setIsStoreUnresponsive(request.getProbesStore() && !storeProbe.isWriteConfirmed())
+          .setIsSlow(peers.isSelfSlow())
           .build();
     }
     // A caller that is turned away would sleep through the start.
@@ -192,6 +196,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   }
 
   private Optional<Lease> pollSequencer() {
+    candidate.setSlow(peers.isSelfSlow());
     Lease failing = failingLease.getAndSet(null);
     return failing == null ? candidate.pollHeartbeat() : candidate.replaceLease(failing);
   }
@@ -270,6 +275,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
   private boolean runTerm(Lease lease) {
     TermFence fence = new TermFence(context.catalog(), lease, scheduler);
     Heartbeat heartbeat = new Heartbeat(context.catalog(), lease);
+    SlowTermPolicy slowTermPolicy = new SlowTermPolicy(scheduler, peers.isSelfSlow());
     TermStore store = new TermStore(context.store(), fence, scheduler);
     termStore = store;
     StandbyFeed feed = new StandbyFeed(transport, fence, scheduler);
@@ -285,11 +291,17 @@ public final class Sequencer implements SequencerService, AutoCloseable {
     }
     boolean hasResigned = false;
     do {
+      boolean isTooSlow = slowTermPolicy.shouldResign(peers.isSelfSlow());
       // A standby without a third node has no majority against this one, however faulty it is.
-      hasResigned |= peers.isUnreachableForPeers() && resignationPolicy.tryResign();
+      hasResigned |= (peers.isUnreachableForPeers() || isTooSlow) && resignationPolicy.tryResign();
       if (stopRequest.isDone() || hasResigned) {
         Optional.ofNullable(term).ifPresent(started -> prepareHandover(started, fence));
-        fence.endTerm(hasResigned ? "no node can reach this one" : "the node is shutting down");
+        fence.endTerm(
+            !hasResigned
+                ? "the node is shutting down"
+                : isTooSlow
+                    ? "this node is much slower than its peers"
+                    : "no node can reach this one");
         heartbeat.releaseLease();
       }
     } while (!fence.waitForEnd(Heartbeat.INTERVAL));

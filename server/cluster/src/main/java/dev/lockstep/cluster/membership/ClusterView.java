@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ public final class ClusterView {
   private final List<Member> members;
   private final Set<Member> standbyMembers;
   private final Set<Member> impairedMembers;
+  private final Set<Member> impairedMinority;
   private final Set<Member> maintainers;
   private final List<Member> queryMembers;
   private final SortedMap<String, List<Member>> routes;
@@ -125,6 +127,7 @@ public final class ClusterView {
       String coordinatorAddress) {
     this.shardLayout = shardLayout;
     this.impairedMembers = Set.copyOf(impairedMembers);
+    this.impairedMinority = filterMinority(members, impairedMembers);
     this.compactorCounts = ImmutableSortedMap.copyOf(compactorCounts);
     this.joinsByJoinedDataset = Multimaps.index(joins, DatasetJoin::joinedDataset);
     this.members = List.copyOf(members);
@@ -133,7 +136,10 @@ public final class ClusterView {
     this.routes = Collections.unmodifiableSortedMap(new TreeMap<>(routes));
     this.coordinatorAddress = coordinatorAddress;
     List<Member> others =
-        members.stream().filter(member -> !member.rpcAddress().equals(coordinatorAddress)).toList();
+        members.stream()
+            .filter(member -> !member.rpcAddress().equals(coordinatorAddress))
+            .filter(not(impairedMembers::contains))
+            .toList();
     List<Member> nonQueryMembers =
         others.stream().filter(member -> !member.duties().contains(Duty.QUERY)).toList();
     this.relays = nonQueryMembers.isEmpty() ? others : nonQueryMembers;
@@ -176,11 +182,23 @@ public final class ClusterView {
   /**
    * Returns whether {@code member} is impaired, and at least half of the nodes of a duty are not.
    */
-  boolean isInImpairedMinority(Member member) {
-    return impairedMembers.contains(member)
-        && listProbedDuties(member).stream()
-            .anyMatch(
-                duty -> 2 * countMembers(impairedMembers, duty) <= countMembers(members, duty));
+  public boolean isInImpairedMinority(Member member) {
+    return impairedMinority.contains(member);
+  }
+
+  private static Set<Member> filterMinority(List<Member> members, Set<Member> impairedMembers) {
+    Set<Duty> duties =
+        Arrays.stream(Duty.values())
+            .filter(duty -> 2 * countMembers(impairedMembers, duty) <= countMembers(members, duty))
+            .collect(Collectors.toSet());
+    return impairedMembers.stream()
+        .filter(
+            member -> {
+              Set<Duty> probedDuties = listProbedDuties(member);
+              return !Collections.disjoint(
+                  duties, probedDuties.isEmpty() ? member.duties() : probedDuties);
+            })
+        .collect(Collectors.toSet());
   }
 
   private static long countMembers(Collection<Member> candidates, Duty duty) {

@@ -83,6 +83,7 @@ public final class Membership implements AutoCloseable {
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile boolean isStandby;
   private volatile boolean isImpaired;
+  private volatile boolean isSlow;
   private volatile long standbyStartNanos;
   private @Nullable ViewPublisher publisher;
   private @Nullable Revision registration;
@@ -226,9 +227,17 @@ public final class Membership implements AutoCloseable {
     }
   }
 
+  /** Like {@link #setImpaired}, for a node that is much slower than its peers. */
+  public void setSlow(boolean newIsSlow) {
+    if (isSlow != newIsSlow) {
+      isSlow = newIsSlow;
+      needsRegistration.set(true);
+    }
+  }
+
   /** Returns whether this node is impaired, and enough others are not to take all its clients. */
   public boolean hasOwnFault() {
-    return isImpaired && view.isInImpairedMinority(self);
+    return (isImpaired || isSlow) && view.isInImpairedMinority(self);
   }
 
   /** Calls {@code listener}, which must not block, for each new view after the standby. */
@@ -358,7 +367,7 @@ public final class Membership implements AutoCloseable {
     String path = getMemberPath();
     ByteString value =
         self.toMessage(isStandby).toBuilder()
-            .setImpaired(isImpaired)
+            .setImpaired(isImpaired || isSlow)
             .setShardBytes(shardReporter.getShardBytes())
             .setFormatVersion(FormatVersion.CURRENT)
             .setSupportedFeatures(FeatureSet.SUPPORTED.bits())

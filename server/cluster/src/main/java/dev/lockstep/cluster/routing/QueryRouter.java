@@ -150,7 +150,7 @@ public final class QueryRouter {
     if (isSelf(member)) {
       return isBusy ? Math.nextDown(1.0) : -1;
     }
-    return isResponsive.test(member, DEMOTION_TIMEOUT)
+    return isResponsive.test(member, DEMOTION_TIMEOUT) && !view.get().isInImpairedMinority(member)
         ? (double) requestsInFlight.count(member.name()) / member.coreCount()
         : Double.POSITIVE_INFINITY;
   }
@@ -164,6 +164,7 @@ public final class QueryRouter {
     List<URI> urls = new ArrayList<>(2);
     for (Member member : rotateRandomly(route.replicas())) {
       if (urls.size() < MAX_PREFERRED_URLS
+          && !view.get().isInImpairedMinority(member)
           && isResponsive.test(member, RpcClient.SUSPICION_TIMEOUT)) {
         urls.add(member.url());
       }

@@ -80,10 +80,7 @@ public final class RpcServer implements AutoCloseable {
                     security.tls().certificate().toFile(), security.tls().privateKey().toFile())
                 .build();
     // On the event loop, so that a node whose virtual threads are busy does not seem frozen.
-    registerStarter(
-        RpcMethod.PING,
-        (request, connection) ->
-            connection.sendFrame(new Frame(Kind.LAST_RESPONSE, request.callId())));
+    registerNonBlockingMethod(RpcMethod.PING, request -> request);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(FrameHandler.EVENT_LOOPS)
@@ -136,6 +133,17 @@ public final class RpcServer implements AutoCloseable {
   /** Registers {@code handler}, which may block. The caller receives its LockstepException. */
   public <Q, R> void registerMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
     registerMethod(method, UNLIMITED_QUEUE, handler);
+  }
+
+  /** Registers {@code handler} to run on the event loop, ahead of all queued work. */
+  public <Q, R> void registerNonBlockingMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
+    registerStarter(
+        method,
+        (request, connection) -> {
+          R response = handler.apply(method.getRequestCodec().decoder().apply(request.payload()));
+          byte[] payload = method.getResponseCodec().encoder().apply(response);
+          connection.sendFrame(new Frame(Kind.LAST_RESPONSE, request.callId(), 0, payload));
+        });
   }
 
   /** Registers a method whose calls wait in {@code queue} before they are decoded. */

@@ -96,7 +96,7 @@ final class OperationsApi {
     if (membership.hasOwnFault()) {
       throw new LockstepException(
           ErrorCode.UNAVAILABLE,
-          "the node cannot reach the store or the sequencer, but others can");
+          "the node is much slower than others, or cannot reach the store or the sequencer although they can");
     }
     if ((membership.isOnStandby() || services.queries().getWarmer().isStarting())
         && !exchange.findQueryParameter("allow_standby").equals(Optional.of("true"))) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ import org.slf4j.MDC;
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final AsciiString REQUEST_ID = AsciiString.cached("X-Request-Id");
+  private static final AsciiString NODE_IMPAIRED = AsciiString.cached("Lockstep-Node-Impaired");
   private static final Pattern REQUEST_ID_PATTERN = Pattern.compile("[\\w.:-]{1,64}");
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String UNMATCHED_ROUTE = "unmatched";
@@ -54,6 +56,7 @@ final class Dispatcher {
   private final CorsPolicy cors;
   private final Admission admission;
   private final NodeMetrics metrics;
+  private final BooleanSupplier isImpaired;
 
   Dispatcher(
       List<Route> routes,
@@ -61,7 +64,9 @@ final class Dispatcher {
       TokenStore tokens,
       CorsPolicy cors,
       Admission admission,
-      NodeMetrics metrics) {
+      NodeMetrics metrics,
+      BooleanSupplier isImpaired) {
+    this.isImpaired = isImpaired;
     this.defaultGroup = new RouteGroup("/", routes, ApiException::toJson);
     this.extensions = List.copyOf(extensions);
     this.tokens = tokens;
@@ -131,6 +136,9 @@ final class Dispatcher {
       this.group = selectGroup(request.getRawPath());
       this.requestId = getRequestId(request);
       response.setHeader(REQUEST_ID, requestId);
+      if (isImpaired.getAsBoolean()) {
+        response.setHeader(NODE_IMPAIRED, "true");
+      }
     }
 
     void admitRequest() {

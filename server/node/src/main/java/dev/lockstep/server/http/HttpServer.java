@@ -104,9 +104,10 @@ public final class HttpServer implements AutoCloseable {
       TokenStore tokens,
       CorsPolicy cors,
       Admission admission,
-      NodeMetrics metrics) {
+      NodeMetrics metrics,
+      BooleanSupplier isImpaired) {
     isStarved = admission.getQueryQueue()::isStarved;
-    dispatcher = new Dispatcher(routes, extensions, tokens, cors, admission, metrics);
+    dispatcher = new Dispatcher(routes, extensions, tokens, cors, admission, metrics, isImpaired);
   }
 
   private void addHandlers(Channel channel) {

@@ -1,13 +1,19 @@
 package dev.lockstep.server.metrics;
 
 import dev.lockstep.cluster.feed.FeedPublisher;
+import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
+import dev.lockstep.commit.runtime.SlownessDetector;
 import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.fragment.FragmentMetrics;
+import dev.lockstep.server.service.Admission;
+import dev.lockstep.server.service.QueryQueue;
+import dev.lockstep.server.service.RequestQueue;
+import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.RequestType;
 import java.util.Map;
@@ -183,5 +189,39 @@ public final class ComponentMetrics {
         "hedged_fragments",
         "Late fragments that were also sent to a second node",
         fragments::getHedgeCount);
+  }
+
+  public static void registerSlowness(NodeMetrics metrics, SlownessDetector detector) {
+    metrics.addGauge(
+        "slow", "1 while the node is much slower than its peers", () -> detector.isSlow() ? 1 : 0);
+    metrics.addGauge(
+        "delay.microseconds",
+        "The round trip of probes, plus stalls of the process",
+        () -> detector.getDelay().toNanos() / 1000);
+  }
+
+  public static void registerLoad(NodeMetrics metrics, Admission admission, Membership membership) {
+    metrics.addGauge(
+        "request_memory.bytes",
+        "Heap that requests have reserved",
+        admission.getMemoryBudget()::getUsedBytes);
+    metrics.addGauge("active_requests", "Requests in progress", admission::getActiveRequestCount);
+    metrics.addGauge(
+        "members", "Nodes in the view", () -> membership.getView().getMembers().size());
+  }
+
+  public static void registerQueues(
+      NodeMetrics metrics, Admission admission, SlotScheduler scheduler) {
+    QueryQueue queue = admission.getQueryQueue();
+    RequestQueue requestQueue = admission.getRequestQueue();
+    metrics.addGauge(
+        "queued_requests",
+        "Requests that wait for a core",
+        () -> queue.getQueuedCount() + scheduler.getWaiterCount());
+    metrics.addCounter(
+        "refused_requests",
+        "Requests that got no core",
+        () ->
+            queue.getRefusalCount() + requestQueue.getRefusalCount() + scheduler.getRefusalCount());
   }
 }

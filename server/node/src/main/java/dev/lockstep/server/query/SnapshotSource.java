@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots of queries, through the change feed where that saves work. Thread-safe. */
@@ -90,6 +91,7 @@ public final class SnapshotSource {
   private final FeedFollower feed;
   private final NodeReader reader;
   private final LatestVersionMonitor monitor;
+  private final LongAdder staleReadCount = new LongAdder();
 
   public SnapshotSource(
       SnapshotResolver resolver,
@@ -147,7 +149,13 @@ public final class SnapshotSource {
   }
 
   private Optional<OpenSnapshot> openStale(VersionSelector selector, Duration maxStaleness) {
-    return resolver.openStale(selector, maxStaleness).map(this::addHints);
+    Optional<SnapshotLease> lease = resolver.openStale(selector, maxStaleness);
+    lease.ifPresent(_ -> staleReadCount.increment());
+    return lease.map(this::addHints);
+  }
+
+  public long getStaleReadCount() {
+    return staleReadCount.sum();
   }
 
   /** See {@link LatestVersionMonitor#canConfirm}. */

@@ -112,9 +112,9 @@ public final class ResignationPolicy {
 
   private boolean isHealthy(NodeIdentity standby) {
     try {
-      return !Messages.parse(
-              SequencerResponse.parser(), transport.sendProbe(standby.address(), PROBE))
-          .getIsStoreUnresponsive();
+      SequencerResponse response =
+          Messages.parse(SequencerResponse.parser(), transport.sendProbe(standby.address(), PROBE));
+      return !response.getIsStoreUnresponsive() && !response.getIsSlow();
     } catch (RuntimeException e) {
       LOG.debug("node={} did not answer a probe: {}", standby.name(), e.getMessage());
       return false;

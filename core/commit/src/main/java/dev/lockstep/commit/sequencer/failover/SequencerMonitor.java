@@ -234,6 +234,7 @@ public final class SequencerMonitor {
         SequencerRequest.newBuilder()
             .setVoteOnEpoch(epoch)
             .setIsLongPoll(isLongPoll)
+            .setIsStandbySlow(peers.isSelfSlow())
             .setStandbyAddress(identity.address())
             .build()
             .toByteArray();

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends every sealed pack of a term to one standby, in order. That is the first one to probe the
- * sequencer, for as long as it keeps probing. Lost packs only cost that node cache misses. See
- * journal/hot-standby.md. Thread-safe.
+ * sequencer, for as long as it keeps probing and is not slow. Lost packs only cost that node cache
+ * misses. See journal/hot-standby.md. Thread-safe.
  */
 public final class StandbyFeed {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyFeed.class);
@@ -49,7 +49,10 @@ public final class StandbyFeed {
   }
 
   /** Records a probe by the standby at {@code address}, and returns whether that is the hot one. */
-  public synchronized boolean recordProbe(String address) {
+  public synchronized boolean recordProbe(String address, boolean isSlow) {
+    if (isSlow) {
+      return false;
+    }
     boolean isHot = findAddress().orElse(address).equals(address);
     if (isHot) {
       standby = new Standby(address, Deadline.createAfter(scheduler, STANDBY_TIMEOUT));
