@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [write-overload](write-overload.md): Refusing commits instead of queueing them
 - [conflict-detection](conflict-detection.md): Refusing only commits whose reads changed
 - [conflict-index](conflict-index.md): Checking old bases through a stored index
+- [conflict-hints](conflict-hints.md): Deletes beside writers whose tenants interleave
 - [idempotency](idempotency.md): Storing outcomes atomically with their commits
 - [outcome-filters](outcome-filters.md): Key lookups after a day of commits
 - [silent-nodes](silent-nodes.md): Clients that leave a frozen node, without adding to an overload
@@ -165,7 +166,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Object store
 
 - [request-hedging](request-hedging.md): Hedging and failover of store requests
-- [direct-puts](direct-puts.md): Small PUTs without the SDK's pipeline
+- [direct-puts](direct-puts.md): PUTs and ranged GETs without the SDK's pipeline
 - [miss-priority](miss-priority.md): Commits before cache misses
 - [store-replication](store-replication.md): Replicating the bundled store
 - [store-scrub](store-scrub.md): Scrubbing the bundled store

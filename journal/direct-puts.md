@@ -29,6 +29,6 @@ The bundled store verifies the signed SHA-256 of a plain HTTP request, so it get
 ## Result
 
 A PUT takes 0.16 ms, and PUTs per commit **0.6 ms instead of 2.7**; one profile each, as in [ingest-cost](ingest-cost.md#third-round).
-`DirectPutsTest` compares the signature with the SDK's. MinIO refuses the second copy before it has read the body, which the SDK reports as a broken pipe;
+`DirectRequestsTest` compares the signature with the SDK's. MinIO refuses the second copy before it has read the body, which the SDK reports as a broken pipe;
 a direct PUT reads that response. MinIO also closes the connection without announcing it, so a request that fails on a pooled connection is repeated on a new one.
  Amazon S3 itself was not tested.

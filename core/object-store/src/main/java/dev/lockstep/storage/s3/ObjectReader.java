@@ -16,6 +16,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -32,6 +33,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** The GET and HEAD requests of {@link S3ObjectStore}. */
 final class ObjectReader {
   private static final int MAX_HEDGED_BYTES = 2 << 20;
+
+  /** The timeout of a direct GET covers its whole body. */
+  private static final int MAX_DIRECT_BYTES = 4 << 20;
+
   private static final String CACHE_MISS_HEADER = "x-lockstep-cache-miss";
 
   /** A download fetches this much per request, which is also the most that a retry repeats. */
@@ -46,11 +51,17 @@ final class ObjectReader {
 
   private final StoreLocation location;
   private final RequestRunner runner;
+  private final DirectRequests directRequests;
   private final Hedger hedger;
   private final RequestRunner missRunner;
   private final Hedger missHedger;
 
-  ObjectReader(StoreLocation location, RequestRunner runner, MonotonicClock clock) {
+  ObjectReader(
+      StoreLocation location,
+      RequestRunner runner,
+      DirectRequests directRequests,
+      MonotonicClock clock) {
+    this.directRequests = directRequests;
     this.location = location;
     this.runner = runner;
     this.hedger = new Hedger(clock);
@@ -64,7 +75,29 @@ final class ObjectReader {
   }
 
   byte[] getRange(String key, long offset, int length) {
-    return fetchRange(key, offset, length, _ -> {});
+    Ranges.checkRange(offset, length);
+    if (length == 0 || length > MAX_DIRECT_BYTES || StoreLocation.isAbsolute(key)) {
+      return fetchRange(key, offset, length, _ -> {});
+    }
+    Address address = location.resolveKey(key);
+    String range = formatRange(offset, length);
+    Map<String, String> headers =
+        CacheMisses.isCurrentReadMiss()
+            ? Map.of("range", range, CACHE_MISS_HEADER, "true")
+            : Map.of("range", range);
+    var sdkAttempt = createAttempt(key, range, createRangeReader(key, offset, length, _ -> {}));
+    byte[] bytes =
+        runGet(
+            key,
+            length <= MAX_HEDGED_BYTES,
+            client -> {
+              byte[] content = directRequests.tryGetRange(client, address.key(), headers, length);
+              return content != null ? content : sdkAttempt.send(client).orElse(new byte[0]);
+            });
+    if (bytes.length != length) {
+      throw Ranges.createTruncatedError(key, offset, length);
+    }
+    return bytes;
   }
 
   /** Passes each response to {@code observer}, before its body is read. */
@@ -92,18 +125,29 @@ final class ObjectReader {
 
   private byte[] fetchAvailableRange(
       String key, long offset, int length, Consumer<GetObjectResponse> observer) {
-    String range = "bytes=" + offset + "-" + (offset + length - 1);
-    BodyReader<byte[]> reader =
-        (response, body) -> {
-          observer.accept(response);
-          // A server may ignore Range and send the whole object.
-          if (response.contentRange() == null) {
-            body.skipNBytes(Math.min(offset, response.contentLength()));
-            return body.readNBytes(length);
-          }
-          return readBytes(key, response, body);
-        };
-    return fetchObject(key, range, length <= MAX_HEDGED_BYTES, reader).orElse(new byte[0]);
+    return fetchObject(
+            key,
+            formatRange(offset, length),
+            length <= MAX_HEDGED_BYTES,
+            createRangeReader(key, offset, length, observer))
+        .orElse(new byte[0]);
+  }
+
+  private static String formatRange(long offset, int length) {
+    return "bytes=" + offset + "-" + (offset + length - 1);
+  }
+
+  private static BodyReader<byte[]> createRangeReader(
+      String key, long offset, int length, Consumer<GetObjectResponse> observer) {
+    return (response, body) -> {
+      observer.accept(response);
+      // A server may ignore Range and send the whole object.
+      if (response.contentRange() == null) {
+        body.skipNBytes(Math.min(offset, response.contentLength()));
+        return body.readNBytes(length);
+      }
+      return readBytes(key, response, body);
+    };
   }
 
   ObjectSuffix getSuffix(String key, int maxLength) {
@@ -214,35 +258,53 @@ final class ObjectReader {
   /** Returns empty if {@code range} starts after the end of the object. */
   private <T> Optional<T> fetchObject(
       String key, @Nullable String range, boolean isHedged, BodyReader<T> reader) {
+    return runGet(key, isHedged, createAttempt(key, range, reader));
+  }
+
+  private <T> RequestRunner.Attempt<Optional<T>> createAttempt(
+      String key, @Nullable String range, BodyReader<T> reader) {
     Address address = location.resolveKey(key);
-    GetObjectRequest.Builder builder =
-        GetObjectRequest.builder().bucket(address.bucket()).key(address.key()).range(range);
     boolean isMiss = CacheMisses.isCurrentReadMiss();
-    var overrides = AwsRequestOverrideConfiguration.builder();
-    // The engine may have no checksums for a foreign object, so the bundled store must verify it.
-    // Unlike checksumMode, the bare header does not change how the SDK treats the response.
-    if (StoreLocation.isAbsolute(key)) {
-      overrides.putHeader("x-amz-checksum-mode", "ENABLED");
-    }
-    if (isMiss) {
-      overrides.putHeader(CACHE_MISS_HEADER, "true");
-    }
-    GetObjectRequest request = builder.overrideConfiguration(overrides.build()).build();
-    RequestRunner.Attempt<Optional<T>> attempt =
-        client -> {
-          try (ResponseInputStream<GetObjectResponse> body = client.getObject(request)) {
-            return Optional.of(reader.readBody(body.response(), body));
-          } catch (S3Exception e) {
-            if (S3Errors.isNotFound(e)) {
-              throw new ObjectNotFoundException(key);
-            }
-            if (S3Errors.isRangeUnsatisfiable(e)) {
-              return Optional.empty();
-            }
-            S3Errors.checkForeignBucketExists(e, address.bucket(), location);
-            throw e;
-          }
-        };
+    return client -> {
+      var overrides = AwsRequestOverrideConfiguration.builder();
+      if (StoreLocation.isAbsolute(key)) {
+        // The engine may have no checksums for a foreign object, so the bundled store must verify
+        // it.
+        // Unlike checksumMode, the bare header does not change how the SDK treats the response.
+        overrides.putHeader("x-amz-checksum-mode", "ENABLED");
+      } else if (range != null) {
+        overrides.putExecutionAttribute(
+            SignedRequestInterceptor.LISTENER,
+            directRequests.createListener(client, address.key()));
+      }
+      if (isMiss) {
+        overrides.putHeader(CACHE_MISS_HEADER, "true");
+      }
+      GetObjectRequest request =
+          GetObjectRequest.builder()
+              .bucket(address.bucket())
+              .key(address.key())
+              .range(range)
+              .overrideConfiguration(overrides.build())
+              .build();
+      try (ResponseInputStream<GetObjectResponse> body = client.getObject(request)) {
+        return Optional.of(reader.readBody(body.response(), body));
+      } catch (S3Exception e) {
+        if (S3Errors.isNotFound(e)) {
+          throw new ObjectNotFoundException(key);
+        }
+        if (S3Errors.isRangeUnsatisfiable(e)) {
+          return Optional.empty();
+        }
+        S3Errors.checkForeignBucketExists(e, address.bucket(), location);
+        throw e;
+      }
+    };
+  }
+
+  private <T> T runGet(String key, boolean isHedged, RequestRunner.Attempt<T> attempt) {
+    Address address = location.resolveKey(key);
+    boolean isMiss = CacheMisses.isCurrentReadMiss();
     RequestRunner chosenRunner = isMiss ? missRunner : runner;
     return isHedged
         ? chosenRunner.runHedgedRequest(

@@ -7,7 +7,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.ConditionalPutProbe;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -20,18 +19,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -68,7 +64,7 @@ final class ObjectWriter {
 
   private final StoreLocation location;
   private final RequestRunner runner;
-  private final DirectPuts directPuts;
+  private final DirectRequests directRequests;
   private final ObjectReader reader;
   private final Hedger hedger;
   private final Hedger eagerHedger;
@@ -79,7 +75,7 @@ final class ObjectWriter {
   ObjectWriter(
       S3Config config,
       RequestRunner runner,
-      DirectPuts directPuts,
+      DirectRequests directRequests,
       ObjectReader reader,
       MonotonicClock clock,
       Predicate<String> isSentTwice) {
@@ -87,7 +83,7 @@ final class ObjectWriter {
     this.kmsKeyId = config.kmsKeyId();
     this.encryption = kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS;
     this.runner = runner;
-    this.directPuts = directPuts;
+    this.directRequests = directRequests;
     this.reader = reader;
     this.hedger = new Hedger(clock);
     this.eagerHedger = new Hedger(clock, /* isEager= */ true);
@@ -95,9 +91,9 @@ final class ObjectWriter {
   }
 
   void putIfAbsent(String key, byte[] content) {
-    if (content.length > MAX_HEDGED_BYTES) {
+    if (content.length > MIN_PART_BYTES) {
       putLargeContent(key, ByteSource.wrap(content), content.length);
-    } else if (!putSmallContent(key, new PutContent(content))) {
+    } else if (!putContent(key, new PutContent(content))) {
       checkStoredContent(key, ByteSource.wrap(content), content.length);
     }
   }
@@ -171,15 +167,19 @@ final class ObjectWriter {
         "PUT " + key, address, client -> trySendPut(client, address, content, size, checksum));
   }
 
-  private boolean putSmallContent(String key, PutContent content) {
+  private boolean putContent(String key, PutContent content) {
     Address address = location.resolveOwnedKey(key);
+    if (content.getBytes().length > MAX_HEDGED_BYTES) {
+      return runner.runRequest(
+          "PUT " + key, address, client -> sendContent(client, address, content));
+    }
     CountDownLatch created = new CountDownLatch(1);
     AtomicInteger activeCopyCount = new AtomicInteger();
     RequestRunner.Attempt<Boolean> attempt =
         client -> {
           activeCopyCount.incrementAndGet();
           try {
-            if (sendSmallPut(client, address, content)) {
+            if (sendContent(client, address, content)) {
               created.countDown();
             }
           } finally {
@@ -195,11 +195,11 @@ final class ObjectWriter {
         isDuplicated ? eagerHedger : hedger, "PUT " + key, address, attempt);
   }
 
-  private boolean sendSmallPut(S3Client client, Address address, PutContent content)
+  private boolean sendContent(S3Client client, Address address, PutContent content)
       throws IOException {
     byte[] bytes = content.getBytes();
     Duration timeout = getUploadTimeout(bytes.length);
-    return switch (directPuts.trySendPut(client, address.key(), content, timeout)) {
+    return switch (directRequests.trySendPut(client, address.key(), content, timeout)) {
       case CREATED -> true;
       case PRECONDITION_FAILED -> false;
       case NOT_SENT ->
@@ -223,14 +223,7 @@ final class ObjectWriter {
 
   private void sendPut(
       S3Client client, Address address, ByteSource content, long size, String checksum) {
-    Instant sendTime = Instant.now();
-    Consumer<Context.AfterExecution> listener =
-        call -> {
-          boolean isBundledStore =
-              call.httpResponse().firstMatchingHeader(WritePosition.HEADER).isPresent();
-          PutTemplate.fromRequest(call.httpRequest(), address.key(), sendTime, isBundledStore)
-              .ifPresent(template -> directPuts.setTemplate(client, template));
-        };
+    var listener = directRequests.createListener(client, address.key());
     client.putObject(
         request ->
             request

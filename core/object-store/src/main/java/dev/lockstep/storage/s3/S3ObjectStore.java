@@ -49,7 +49,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final ObservedWrites observedWrites = new ObservedWrites();
   private final WritePositionInterceptor positionInterceptor =
       new WritePositionInterceptor(observedWrites);
-  private final DirectPuts directPuts;
+  private final DirectRequests directRequests;
   private final RequestRunner runner;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -64,10 +64,10 @@ public final class S3ObjectStore implements ObjectStore {
     MemberCountInterceptor memberCounts = new MemberCountInterceptor();
     ShardHints hints = new ShardHints();
     clients = S3Clients.createClients(config, hints, memberCounts, positionInterceptor);
-    directPuts = new DirectPuts(config, hints, memberCounts, positionInterceptor, clock);
+    directRequests = new DirectRequests(config, hints, memberCounts, positionInterceptor, clock);
     runner = new RequestRunner(clients, hints, endpointVerifier, retryTimeout, clock);
-    reader = new ObjectReader(location, runner, clock);
-    writer = new ObjectWriter(config, runner, directPuts, reader, clock, isSentTwice);
+    reader = new ObjectReader(location, runner, directRequests, clock);
+    writer = new ObjectWriter(config, runner, directRequests, reader, clock, isSentTwice);
     deleter = new ObjectDeleter(location, runner);
     listHedger = new Hedger(clock);
     serverClock = new ServerClock(clock);
@@ -275,7 +275,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
-    directPuts.close();
+    directRequests.close();
     clients.forEach(S3Client::close);
   }
 

@@ -170,6 +170,13 @@ public final class ByteSink extends OutputStream {
     size = 0;
   }
 
+  /** Like {@link #reserve}, without spare capacity. */
+  public void reserveExactly(int length) {
+    if (length > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.addExact(size, length));
+    }
+  }
+
   /** Makes room for {@code length} more bytes. */
   public void reserve(int length) {
     if (length > bytes.length - size) {

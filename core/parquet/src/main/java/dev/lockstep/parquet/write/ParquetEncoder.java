@@ -43,7 +43,7 @@ public final class ParquetEncoder {
 
   private static final long TYPICAL_CHUNK_METADATA_BYTES = 100;
   private static final long TYPICAL_VALUE_BYTES = 4;
-  private static final long MAX_RESERVED_BYTES = 16 << 20;
+  private static final long MAX_RESERVED_BYTES = 64 << 20;
 
   /** The metadata of a chunk stays on the heap until the file is finished. */
   private static final int MAX_CHUNK_COUNT = 32_768;
@@ -140,7 +140,7 @@ public final class ParquetEncoder {
    * maxGroupRowCount} rows, or at {@link RowGroupLimits#TARGET_BYTES}.
    */
   public void writeRows(List<ColumnBuffer> buffers, int[] rows, int maxGroupRowCount) {
-    reserveRows(rows.length);
+    long startBytes = getSize();
     RowSizes sizes = new RowSizes(buffers);
     // A scan decodes a NULL to a full slot.
     int maxRowCount = Math.min(maxGroupRowCount, RowGroupLimits.getMaxRowCount(columns.size()));
@@ -155,6 +155,11 @@ public final class ParquetEncoder {
           groupEnd - start,
           (target, index) -> target.addRows(buffers.get(index), rows, start, groupEnd));
       end = groupEnd;
+      if (start == 0) {
+        // Doubling would allocate up to four times the size of the file.
+        long restBytes = (getSize() - startBytes) * (rows.length - end) / end;
+        output.reserveExactly((int) Math.min(restBytes + restBytes / 8, MAX_RESERVED_BYTES));
+      }
     }
   }
 

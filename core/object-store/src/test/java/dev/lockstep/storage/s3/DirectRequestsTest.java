@@ -14,6 +14,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.S3Config;
 import dev.lockstep.storage.S3Credentials;
@@ -53,7 +54,7 @@ import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
-final class DirectPutsTest {
+final class DirectRequestsTest {
   private static final HttpHandler CREATED = respondWith(200, "");
   private static final byte[] CONTENT = {'a'};
   private static final byte[] HEAD =
@@ -77,7 +78,8 @@ final class DirectPutsTest {
     SdkHttpRequest first =
         signWithSdk(
             bucketUrl, "first", new PutContent(CONTENT), oldCredentials, localTime.plus(offset));
-    PutTemplate template = PutTemplate.fromRequest(first, "first", localTime, false).orElseThrow();
+    RequestTemplate template =
+        RequestTemplate.fromRequest(first, "first", localTime, false).orElseThrow();
     String key = "a b/ü+*~%?#\r\n=&.pack";
     PutContent content = new PutContent(new byte[] {1, 2, 3});
 
@@ -113,6 +115,36 @@ final class DirectPutsTest {
     assertThat(expected)
         .containsKeys("if-none-match", "x-amz-server-side-encryption", "content-md5");
     assertThat(requests.get(2).headers).containsAllEntriesOf(expected);
+  }
+
+  @Test
+  void sendsLaterRangedGetsDirectlyAndLeavesOtherResponsesToTheSdk() throws IOException {
+    HttpHandler handler =
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          if (path.endsWith("missing")) {
+            respondWith(404, "<Error><Code>NoSuchKey</Code></Error>").handle(exchange);
+          } else if (path.endsWith("whole")) {
+            respondWith(200, "abcd").handle(exchange);
+          } else {
+            exchange.getResponseHeaders().add("Content-Range", "bytes 1-2/4");
+            respondWith(206, path.endsWith("short") ? "b" : "bc").handle(exchange);
+          }
+        };
+    try (ScriptedServer server = startServer(handler);
+        ObjectStore store = openStore(server)) {
+      for (String key : List.of("a", "b", "whole", "c")) {
+        assertThat(store.getRange(key, 1, 2)).asString(UTF_8).isEqualTo("bc");
+      }
+      assertThatThrownBy(() -> store.getRange("short", 1, 2)).hasMessageContaining("short");
+      assertThatThrownBy(() -> store.getRange("missing", 1, 2))
+          .isInstanceOf(ObjectNotFoundException.class);
+    }
+
+    assertThat(requests.subList(0, 6))
+        .extracting(Request::isFromSdk)
+        .containsExactly(true, false, false, true, false, false);
+    assertThat(requests.get(1).headers.getFirst("range")).isEqualTo("bytes=1-2");
   }
 
   @Test
@@ -185,14 +217,14 @@ final class DirectPutsTest {
   @Test
   void readsARefusalThatPrecedesTheEndOfTheBody() throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
-        PutConnections connections =
-            new PutConnections(
+        DirectConnections connections =
+            new DirectConnections(
                 URI.create("http://127.0.0.1:" + server.getLocalPort()), () -> null, () -> 0)) {
       FutureTask<Integer> status =
           new FutureTask<>(
               () ->
                   connections
-                      .sendRequest(HEAD, new byte[32 << 20], Duration.ofSeconds(1))
+                      .sendRequest(HEAD, new byte[32 << 20], 0, Duration.ofSeconds(1))
                       .getCode());
       Thread.startVirtualThread(status);
       try (Socket socket = server.accept()) {
@@ -245,12 +277,12 @@ final class DirectPutsTest {
       S3Config config = createConfig(server, directory.resolve("store.pem"));
       URI otherName = URI.create("https://localhost:" + server.getUrl().getPort());
       try (ObjectStore store = S3ObjectStore.open(config);
-          PutConnections connections =
-              new PutConnections(
+          DirectConnections connections =
+              new DirectConnections(
                   otherName, () -> S3Clients.createTlsSocketFactory(config), () -> 0)) {
         List.of("a", "b", "c").forEach(key -> store.putIfAbsent(key, CONTENT));
 
-        assertThatThrownBy(() -> connections.sendRequest(HEAD, CONTENT, Duration.ofSeconds(1)))
+        assertThatThrownBy(() -> connections.sendRequest(HEAD, CONTENT, 0, Duration.ofSeconds(1)))
             .hasCauseInstanceOf(SSLHandshakeException.class);
       }
     }
@@ -281,9 +313,10 @@ final class DirectPutsTest {
 
     Duration timeout = Duration.ofSeconds(10);
     try (ScriptedServer server = new ScriptedServer(frozen);
-        PutConnections connections = new PutConnections(server.getUrl(), () -> null, nanos::get)) {
+        DirectConnections connections =
+            new DirectConnections(server.getUrl(), () -> null, nanos::get)) {
       FutureTask<?> request =
-          new FutureTask<>(() -> connections.sendRequest(HEAD, CONTENT, timeout));
+          new FutureTask<>(() -> connections.sendRequest(HEAD, CONTENT, 0, timeout));
       Thread.startVirtualThread(request);
       received.await();
       connections.closeExpired();

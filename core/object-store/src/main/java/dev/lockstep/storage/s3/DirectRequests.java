@@ -19,12 +19,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -32,15 +36,16 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.CompletableFutureUtils;
 
 /**
- * Sends small conditional PUTs without the SDK's pipeline. See journal/direct-puts.md. Thread-safe.
+ * Sends conditional PUTs and ranged GETs without the SDK's pipeline. See journal/direct-puts.md.
+ * Thread-safe.
  *
- * <p>The SDK sends an endpoint's first PUT, and those after a failure. It thus still resolves the
- * URL, follows the bucket's region, corrects the clock and interprets errors.
+ * <p>The SDK sends an endpoint's first request of each method, and those after a failure. It thus
+ * still resolves the URL, follows the bucket's region, corrects the clock and interprets errors.
  */
-final class DirectPuts implements AutoCloseable {
+final class DirectRequests implements AutoCloseable {
   private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
 
-  /** A server that refuses only direct PUTs must not cost every PUT a retry. */
+  /** A server that refuses only direct requests must not cost each a retry. */
   private static final Duration SUSPENSION_PERIOD = Duration.ofSeconds(10);
 
   enum Result {
@@ -49,9 +54,14 @@ final class DirectPuts implements AutoCloseable {
     NOT_SENT
   }
 
+  private static final PutContent NO_CONTENT = new PutContent(new byte[0]);
+
+  private record RouteKey(S3Client client, SdkHttpMethod method) {}
+
   private record Route(
-      PutTemplate template,
-      PutConnections connections,
+      RouteKey key,
+      RequestTemplate template,
+      DirectConnections connections,
       IdentityProvider<? extends AwsCredentialsIdentity> credentials,
       AtomicBoolean hasSucceeded) {}
 
@@ -60,15 +70,15 @@ final class DirectPuts implements AutoCloseable {
   private final WritePositionInterceptor positions;
   private final MonotonicClock clock;
   private final Supplier<SSLSocketFactory> tlsSockets;
-  private final Map<S3Client, Route> routes = new ConcurrentHashMap<>();
-  private final Map<S3Client, Long> failureNanos = new ConcurrentHashMap<>();
-  private final Map<URI, PutConnections> connectionsByServer = new ConcurrentHashMap<>();
+  private final Map<RouteKey, Route> routes = new ConcurrentHashMap<>();
+  private final Map<RouteKey, Long> failureNanos = new ConcurrentHashMap<>();
+  private final Map<URI, DirectConnections> connectionsByServer = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("put-timeouts").daemon().factory());
+          Thread.ofPlatform().name("store-timeouts").daemon().factory());
   private final boolean hasProxy = S3Clients.hasProxy();
 
-  DirectPuts(
+  DirectRequests(
       S3Config config,
       ShardHints hints,
       MemberCountInterceptor memberCounts,
@@ -81,15 +91,26 @@ final class DirectPuts implements AutoCloseable {
     this.tlsSockets = Suppliers.memoize(() -> S3Clients.createTlsSocketFactory(config));
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> connectionsByServer.values().forEach(PutConnections::closeExpired),
+            () -> connectionsByServer.values().forEach(DirectConnections::closeExpired),
             1,
             1,
             TimeUnit.SECONDS);
   }
 
-  /** Records the template of a PUT that has succeeded through {@code client}. */
-  void setTemplate(S3Client client, PutTemplate template) {
-    Long lastFailureNanos = failureNanos.get(client);
+  /** Returns a listener that makes a template of the SDK's request for the full {@code key}. */
+  Consumer<Context.AfterExecution> createListener(S3Client client, String key) {
+    Instant sendTime = Instant.now();
+    return call -> {
+      boolean isBundledStore =
+          call.httpResponse().firstMatchingHeader(WritePosition.HEADER).isPresent();
+      RequestTemplate.fromRequest(call.httpRequest(), key, sendTime, isBundledStore)
+          .ifPresent(template -> setTemplate(client, template));
+    };
+  }
+
+  private void setTemplate(S3Client client, RequestTemplate template) {
+    RouteKey key = new RouteKey(client, template.getMethod());
+    Long lastFailureNanos = failureNanos.get(key);
     if (lastFailureNanos != null && !clock.hasElapsed(lastFailureNanos, SUSPENSION_PERIOD)) {
       return;
     }
@@ -100,10 +121,10 @@ final class DirectPuts implements AutoCloseable {
             CompletableFutureUtils.joinLikeSync(credentials.resolveIdentity()))) {
       return;
     }
-    PutConnections connections =
+    DirectConnections connections =
         connectionsByServer.computeIfAbsent(
-            template.getUrl().resolve("/"), url -> new PutConnections(url, tlsSockets, clock));
-    routes.put(client, new Route(template, connections, credentials, new AtomicBoolean()));
+            template.getUrl().resolve("/"), url -> new DirectConnections(url, tlsSockets, clock));
+    routes.put(key, new Route(key, template, connections, credentials, new AtomicBoolean()));
   }
 
   /**
@@ -111,14 +132,12 @@ final class DirectPuts implements AutoCloseable {
    */
   Result trySendPut(S3Client client, String key, PutContent content, Duration timeout)
       throws IOException {
-    Route route = routes.get(client);
-    if (route == null
-        || timer.isShutdown()
-        || route.connections.getActiveCount() >= S3Clients.MAX_CONNECTIONS_PER_ENDPOINT) {
+    Route route = findRoute(client, SdkHttpMethod.PUT);
+    if (route == null) {
       return Result.NOT_SENT;
     }
     try {
-      int status = sendPut(client, route, key, content, timeout);
+      int status = sendRequest(route, key, Map.of(), content, 0, timeout).getCode();
       if (status == HttpStatus.SC_OK || status == HttpStatus.SC_PRECONDITION_FAILED) {
         route.hasSucceeded.set(true);
         return status == HttpStatus.SC_OK ? Result.CREATED : Result.PRECONDITION_FAILED;
@@ -126,29 +145,74 @@ final class DirectPuts implements AutoCloseable {
       // The two copies of a PUT often conflict. Any other cause is in the body, which the SDK
       // parses.
       if (status != HttpStatus.SC_CONFLICT) {
-        removeRoute(client, route);
+        removeRoute(route);
       }
       String message = "the response has status=" + status;
       throw THROTTLING_STATUSES.contains(status)
           ? S3Exception.builder().statusCode(status).message(message).build()
           : SdkClientException.create(message);
     } catch (IOException e) {
-      removeRoute(client, route);
+      removeRoute(route);
       throw e;
     }
   }
 
-  private void removeRoute(S3Client client, Route route) {
-    if (!route.hasSucceeded.get()) {
-      failureNanos.put(client, clock.getNanos());
+  /**
+   * Sends a GET with a range of {@code length} bytes among its {@code headers}. Returns null if the
+   * SDK must send it, also to interpret any other response than those bytes.
+   */
+  byte @Nullable [] tryGetRange(
+      S3Client client, String key, Map<String, String> headers, int length) throws IOException {
+    Route route = findRoute(client, SdkHttpMethod.GET);
+    if (route == null) {
+      return null;
     }
-    routes.remove(client, route);
+    try {
+      var response = sendRequest(route, key, headers, NO_CONTENT, length, S3Clients.SOCKET_TIMEOUT);
+      if (response.body() != null) {
+        route.hasSucceeded.set(true);
+      } else {
+        removeRoute(route);
+      }
+      // An immediate repetition would double the load of a store that sheds it.
+      if (THROTTLING_STATUSES.contains(response.getCode())) {
+        throw S3Exception.builder()
+            .statusCode(response.getCode())
+            .message("the response has status=" + response.getCode())
+            .build();
+      }
+      return response.body();
+    } catch (IOException e) {
+      removeRoute(route);
+      throw e;
+    }
   }
 
-  private int sendPut(
-      S3Client client, Route route, String key, PutContent content, Duration timeout)
+  private @Nullable Route findRoute(S3Client client, SdkHttpMethod method) {
+    Route route = routes.get(new RouteKey(client, method));
+    return route == null
+            || timer.isShutdown()
+            || route.connections.getActiveCount() >= S3Clients.MAX_CONNECTIONS_PER_ENDPOINT
+        ? null
+        : route;
+  }
+
+  private void removeRoute(Route route) {
+    if (!route.hasSucceeded.get()) {
+      failureNanos.put(route.key, clock.getNanos());
+    }
+    routes.remove(route.key, route);
+  }
+
+  private DirectConnections.Response sendRequest(
+      Route route,
+      String key,
+      Map<String, String> extraHeaders,
+      PutContent content,
+      int expectedLength,
+      Duration timeout)
       throws IOException {
-    Map<String, String> headers = new HashMap<>();
+    Map<String, String> headers = new HashMap<>(extraHeaders);
     List<WritePosition> sentPositions = positions.addObservedPositions(List.of());
     positions
         .formatHeader(sentPositions)
@@ -159,12 +223,14 @@ final class DirectPuts implements AutoCloseable {
     AwsCredentialsIdentity credentials =
         CompletableFutureUtils.joinLikeSync(route.credentials.resolveIdentity());
     byte[] head = route.template.encodeHead(key, content, headers, credentials, Instant.now());
-    HttpResponse response = route.connections.sendRequest(head, content.getBytes(), timeout);
-    findHeader(response, WritePosition.HEADER)
+    var response = route.connections.sendRequest(head, content.getBytes(), expectedLength, timeout);
+    findHeader(response.head(), WritePosition.HEADER)
         .ifPresent(value -> positions.recordHeader(value, sentPositions));
-    findHeader(response, MemberCountInterceptor.HEADER).ifPresent(memberCounts::recordHeader);
-    findHeader(response, HeldShards.HEADER).ifPresent(value -> hints.recordHeader(client, value));
-    return response.getCode();
+    findHeader(response.head(), MemberCountInterceptor.HEADER)
+        .ifPresent(memberCounts::recordHeader);
+    findHeader(response.head(), HeldShards.HEADER)
+        .ifPresent(value -> hints.recordHeader(route.key.client(), value));
+    return response;
   }
 
   private static Optional<String> findHeader(HttpResponse response, String name) {
@@ -174,6 +240,6 @@ final class DirectPuts implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    connectionsByServer.values().forEach(PutConnections::close);
+    connectionsByServer.values().forEach(DirectConnections::close);
   }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.storage.s3;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
 import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
@@ -32,6 +34,7 @@ import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.MessageSupport;
 import org.apache.hc.core5.io.Closer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pool of HTTP connections to one server. Thread-safe.
@@ -39,9 +42,12 @@ import org.apache.hc.core5.io.Closer;
  * <p>Its sockets have no timeout, because each timed read of a virtual thread wakes the JVM's timer
  * thread twice. {@link #closeExpired} ends blocked reads and writes instead.
  */
-final class PutConnections implements AutoCloseable {
+final class DirectConnections implements AutoCloseable {
   /** Up to this size, copying the body behind the head is cheaper than a second system call. */
   private static final int MAX_COPIED_BYTES = 64 << 10;
+
+  /** A server that ignores a range sends the whole object, so its connection is closed instead. */
+  private static final int MAX_SKIPPED_BYTES = 64 << 10;
 
   private static final int HTTP_PORT = 80;
   private static final int HTTPS_PORT = 443;
@@ -55,6 +61,14 @@ final class PutConnections implements AutoCloseable {
     volatile long deadlineNanos;
   }
 
+  /** {@code body} is null unless the status is 206 and the body has the expected length. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Response(HttpResponse head, byte @Nullable [] body) {
+    int getCode() {
+      return head.getCode();
+    }
+  }
+
   private final URI url;
   private final Supplier<SSLSocketFactory> tlsSockets;
   private final MonotonicClock clock;
@@ -62,7 +76,7 @@ final class PutConnections implements AutoCloseable {
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;
 
-  PutConnections(URI url, Supplier<SSLSocketFactory> tlsSockets, MonotonicClock clock) {
+  DirectConnections(URI url, Supplier<SSLSocketFactory> tlsSockets, MonotonicClock clock) {
     this.url = url;
     this.tlsSockets = tlsSockets;
     this.clock = clock;
@@ -72,12 +86,13 @@ final class PutConnections implements AutoCloseable {
     return activeConnections.size();
   }
 
-  /** Sends an idempotent request, and returns the response without its body. */
-  HttpResponse sendRequest(byte[] head, byte[] body, Duration timeout) throws IOException {
+  /** Sends an idempotent request, whose response should have {@code expectedLength} bytes. */
+  Response sendRequest(byte[] head, byte[] body, int expectedLength, Duration timeout)
+      throws IOException {
     Connection idleConnection = idleConnections.pollFirst();
     if (idleConnection != null) {
       try {
-        return sendRequest(idleConnection, head, body, timeout);
+        return sendRequest(idleConnection, head, body, expectedLength, timeout);
       } catch (IOException e) {
         // A server may close an idle connection at any time, and MinIO does so after a 412.
         if (hasExpired(idleConnection) || isClosed) {
@@ -85,11 +100,12 @@ final class PutConnections implements AutoCloseable {
         }
       }
     }
-    return sendRequest(new Connection(), head, body, timeout);
+    return sendRequest(new Connection(), head, body, expectedLength, timeout);
   }
 
-  private HttpResponse sendRequest(
-      Connection connection, byte[] head, byte[] body, Duration timeout) throws IOException {
+  private Response sendRequest(
+      Connection connection, byte[] head, byte[] body, int expectedLength, Duration timeout)
+      throws IOException {
     connection.deadlineNanos = clock.getNanos() + timeout.toNanos();
     activeConnections.add(connection);
     boolean isReusable = false;
@@ -101,15 +117,28 @@ final class PutConnections implements AutoCloseable {
         writeRequest(connection.output, head, body);
       } catch (SocketException e) {
         // MinIO sends a 412 without reading the body, and then closes the connection.
-        HttpResponse refusal = readResponse(connection.http);
+        HttpResponse refusal = readHead(connection.http);
         if (refusal.getCode() == HttpStatus.SC_OK) {
           throw e;
         }
-        return refusal;
+        return new Response(refusal, null);
       }
-      ClassicHttpResponse response = readResponse(connection.http);
+      ClassicHttpResponse response = readHead(connection.http);
+      byte[] content = null;
+      if (MessageSupport.canResponseHaveBody(response)) {
+        connection.http.receiveResponseEntity(response);
+        HttpEntity entity = response.getEntity();
+        if (response.getCode() == HttpStatus.SC_PARTIAL_CONTENT
+            && entity.getContentLength() == expectedLength) {
+          content = new byte[expectedLength];
+          ByteStreams.readFully(entity.getContent(), content);
+        } else if (entity.getContentLength() > MAX_SKIPPED_BYTES) {
+          return new Response(response, null);
+        }
+        EntityUtils.consume(entity);
+      }
       isReusable = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
-      return response;
+      return new Response(response, content);
     } catch (IOException | HttpException e) {
 
       throw hasExpired(connection)
@@ -151,16 +180,12 @@ final class PutConnections implements AutoCloseable {
     }
   }
 
-  private static ClassicHttpResponse readResponse(DefaultBHttpClientConnection http)
+  private static ClassicHttpResponse readHead(DefaultBHttpClientConnection http)
       throws IOException, HttpException {
     ClassicHttpResponse response;
     do {
       response = http.receiveResponseHeader();
     } while (response.getCode() < HttpStatus.SC_SUCCESS);
-    if (MessageSupport.canResponseHaveBody("PUT", response)) {
-      http.receiveResponseEntity(response);
-      EntityUtils.consume(response.getEntity());
-    }
     return response;
   }
 

@@ -20,16 +20,17 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Signs conditional PUTs with the URL, region, clock offset and headers of one that the SDK has
- * sent. Thread-safe.
+ * Signs conditional PUTs or GETs with the URL, region, clock offset and headers of one that the SDK
+ * has sent. Thread-safe.
  */
-final class PutTemplate {
+final class RequestTemplate {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";
   private static final Pattern SCOPE =
       Pattern.compile(ALGORITHM + " Credential=.*/\\d{8}(/[^/]+/s3/aws4_request),");
@@ -54,6 +55,7 @@ final class PutTemplate {
       String scope,
       HashFunction hmac) {}
 
+  private final SdkHttpMethod method;
   private final URI url;
   private final String pathPrefix;
   private final String scopeSuffix;
@@ -65,12 +67,13 @@ final class PutTemplate {
   private final SortedMap<String, String> copiedHeaders = new TreeMap<>();
   private volatile @Nullable Signer lastSigner;
 
-  private PutTemplate(
+  private RequestTemplate(
       SdkHttpRequest request,
       String pathPrefix,
       String scopeSuffix,
       Instant sendTime,
       boolean isBundledStore) {
+    this.method = request.method();
     this.url = request.getUri();
     this.pathPrefix = pathPrefix;
     this.scopeSuffix = scopeSuffix;
@@ -92,11 +95,12 @@ final class PutTemplate {
   }
 
   /**
-   * Returns empty unless {@code request}, which stored {@code key}, has a Signature Version 4.
+   * Returns empty unless {@code request}, which stored or read {@code key}, has a Signature Version
+   * 4.
    *
    * @param sendTime the local time at which it was signed
    */
-  static Optional<PutTemplate> fromRequest(
+  static Optional<RequestTemplate> fromRequest(
       SdkHttpRequest request, String key, Instant sendTime, boolean isBundledStore) {
     Matcher scope = SCOPE.matcher(request.firstMatchingHeader("authorization").orElse(""));
     String path = request.encodedPath();
@@ -106,12 +110,16 @@ final class PutTemplate {
     }
     String pathPrefix = path.substring(0, path.length() - encodedKey.length());
     return Optional.of(
-        new PutTemplate(
+        new RequestTemplate(
             request, pathPrefix, requireNonNull(scope.group(1)), sendTime, isBundledStore));
   }
 
   boolean wasSignedWith(AwsCredentialsIdentity credentials) {
     return authorization.contains("Credential=" + credentials.accessKeyId() + "/");
+  }
+
+  SdkHttpMethod getMethod() {
+    return method;
   }
 
   /** Returns a URL on the server that receives the requests. */
@@ -130,11 +138,13 @@ final class PutTemplate {
     String payloadHash = signsPayload ? content.getSha256() : UNSIGNED_PAYLOAD;
     SortedMap<String, String> headers = new TreeMap<>(copiedHeaders);
     headers.putAll(extraHeaders);
-    headers.put("content-length", Integer.toString(content.getBytes().length));
     headers.put(PAYLOAD_HASH_HEADER, payloadHash);
     headers.put(DATE_HEADER, signer.timestamp);
-    if (sendsMd5) {
-      headers.put("content-md5", content.getMd5());
+    if (method == SdkHttpMethod.PUT) {
+      headers.put("content-length", Integer.toString(content.getBytes().length));
+      if (sendsMd5) {
+        headers.put("content-md5", content.getMd5());
+      }
     }
     if (credentials instanceof AwsSessionCredentialsIdentity session) {
       headers.put("x-amz-security-token", normalizeValue(session.sessionToken()));
@@ -142,8 +152,8 @@ final class PutTemplate {
 
     String path = pathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(key);
     String signedNames = String.join(";", headers.keySet());
-    StringBuilder head = new StringBuilder(1024).append("PUT " + path + " HTTP/1.1\r\n");
-    StringBuilder canonicalRequest = new StringBuilder(1024).append("PUT\n" + path + "\n\n");
+    StringBuilder head = new StringBuilder(1024).append(method + " " + path + " HTTP/1.1\r\n");
+    StringBuilder canonicalRequest = new StringBuilder(1024).append(method + "\n" + path + "\n\n");
     headers.forEach(
         (name, value) -> {
           head.append(name).append(": ").append(value).append("\r\n");
