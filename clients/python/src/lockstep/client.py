@@ -317,7 +317,8 @@ class Client:
             except LockstepError as error:
                 if error.code != "VERSION_EXPIRED":
                     raise
-        return self.open_snapshot()
+        # A transaction that finds nothing to write has no commit that would notice a stale read.
+        return Snapshot(self, self.query("SELECT 1", max_staleness_ms=0).version)
 
     def query(
         self,

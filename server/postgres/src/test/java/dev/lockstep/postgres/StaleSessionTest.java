@@ -30,6 +30,12 @@ class StaleSessionTest {
         assertThat(readValue(session, "SELECT amount + 1 FROM shop.t")).isEqualTo("8");
         assertThat(readValue(session, "SELECT count(*) FROM pg_tables WHERE tablename = 't'"))
             .isEqualTo("1");
+        assertThatThrownBy(() -> session.execute("UPDATE shop.t SET amount = 1 WHERE amount = 8"))
+            .hasMessageContaining("reads a stale version");
+        connection.rollback();
+        assertThatThrownBy(() -> session.execute("DELETE FROM shop.t WHERE amount = 8"))
+            .hasMessageContaining("reads a stale version");
+        connection.rollback();
         connection.setAutoCommit(true);
 
         session.execute("RESET lockstep.max_staleness");

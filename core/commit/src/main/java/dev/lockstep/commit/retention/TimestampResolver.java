@@ -2,6 +2,7 @@ package dev.lockstep.commit.retention;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Comparators;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.request.ConflictChecker;
@@ -115,7 +116,10 @@ final class TimestampResolver {
     if (version.isPresent()) {
       return version;
     }
-    closedTimes.tryCloseTime(latestVersion, Timestamps.toMicros(idleTime));
+    // Only a little past the timestamp, because this node's clock may be wrong.
+    closedTimes.tryCloseTime(
+        latestVersion,
+        Timestamps.toMicros(Comparators.min(idleTime, timestamp.plus(COMMIT_TIMEOUT))));
     return closedTimes.readState(latestVersion).findVersion(micros, latestVersion);
   }
 

@@ -38,6 +38,7 @@ final class TransactionVersion {
 
   private @Nullable String replayedKey;
   private boolean hasLookedUpKey;
+  private boolean isStale;
 
   TransactionVersion(
       NodeServices services, Principal principal, Settings settings, MessageWriter writer) {
@@ -59,6 +60,15 @@ final class TransactionVersion {
   /** Like {@link #openBase()}, for a statement that probably reads {@code datasets}. */
   ReadSource.Leased openBase(List<String> datasets) {
     return base != null ? base : openVersion(settings.mergeSelector(pendingSelector), datasets);
+  }
+
+  /** A write that matches no row never reaches the sequencer, which would notice a later commit. */
+  void checkNotStale() {
+    if (isStale) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE,
+          "the transaction cannot write, because it reads a stale version; run it again");
+    }
   }
 
   /** Returns the idempotency key whose earlier commit has chosen the version, if any. */
@@ -131,6 +141,7 @@ final class TransactionVersion {
     cleanups.push(opened::close);
     settings.checkOwnCommits(selector, opened.snapshot().getVersion());
     settings.recordStaleness(opened.findStalenessMillis());
+    isStale = opened.findStalenessMillis().isPresent();
     // Readers of one tag could otherwise keep all later versions from expiring, for ever.
     if (!settings.isReadOnly() && !(selector instanceof VersionSelector.Tagged)) {
       holdHistory(opened.snapshot().getVersion());
@@ -145,6 +156,7 @@ final class TransactionVersion {
   void adoptVersion(Page page) {
     if (base == null) {
       base = page.getReadSource();
+      isStale = page.findStalenessMillis().isPresent();
       VersionSet versions =
           settings.isReadOnly() ? VersionSet.of(base.version()) : VersionSet.from(base.version());
       cleanups.push(services.resolver().holdVersions(versions, page.getElapsedTime())::close);
@@ -171,6 +183,7 @@ final class TransactionVersion {
     pendingSelector = new VersionSelector.Latest();
     replayedKey = null;
     hasLookedUpKey = false;
+    isStale = false;
     while (!cleanups.isEmpty()) {
       cleanups.pop().run();
     }
