@@ -78,6 +78,17 @@ def list_data_files(version, table):
     return [task.file.file_path for task in scan.plan_files()]
 
 
+def test_reads_new_commits_through_live_warehouse():
+    table = create_dataset() + ".events"
+    commit_sql(f"CREATE TABLE {table} AS SELECT 1 AS id")
+    catalog = open_catalog("live")
+    loaded_table = catalog.load_table(table)
+    commit_sql(f"INSERT INTO {table} VALUES (2)")
+
+    assert loaded_table.scan().to_arrow().num_rows == 1
+    assert catalog.load_table(table).scan().to_arrow().num_rows == 2
+
+
 def test_applies_pending_upserts_and_deletes():
     table = create_dataset() + ".vehicles"
     commit_sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, depot VARCHAR, device UUID)")

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * The operations of the Iceberg REST catalog. A namespace is a dataset, and the path prefix is a
- * version number, so any node can serve any request without session state.
+ * version number or {@code live}, so any node can serve any request without session state.
  */
 public final class IcebergApi {
   private static final String BASE_PATH = "/iceberg";
@@ -136,10 +136,13 @@ public final class IcebergApi {
 
   private void sendConfig(Exchange exchange) throws IOException {
     String warehouse = exchange.findQueryParameter("warehouse").orElse(Warehouses.LATEST);
-    long version = services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version();
+    String prefix =
+        warehouse.equals(Warehouses.LIVE)
+            ? warehouse
+            : Long.toString(services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version());
 
     ObjectNode config = Json.createObject();
-    config.putObject("overrides").put("prefix", Long.toString(version));
+    config.putObject("overrides").put("prefix", prefix);
     Backends backends = services.backends();
     ObjectNode defaults = config.putObject("defaults").put("client.region", backends.storeRegion());
     // PyIceberg uses s3.signer only if its user selects fsspec, which may not be installed.
@@ -205,7 +208,7 @@ public final class IcebergApi {
     Table table = getRequestedTable(exchange, snapshot);
     TableExport export = exporter.exportTable(snapshot, table);
     Escaper escaper = UrlEscapers.urlPathSegmentEscaper();
-    // Iceberg's Java client derives this path itself, but PyIceberg does not.
+    // The path has the export's version, which the prefix of a live warehouse lacks.
     String signerPath =
         "v1/%d/namespaces/%s/tables/%s/sign"
             .formatted(
@@ -214,7 +217,7 @@ public final class IcebergApi {
                 escaper.escape(table.getName().name()));
     exchange.sendJson(
         Json.createObject()
-            .putPOJO("config", Map.of("s3.signer.endpoint", signerPath))
+            .putPOJO("config", Map.of("s3.signer.endpoint", signerPath, "signer.endpoint", signerPath))
             .put("metadata-location", export.metadataLocation())
             .putRawValue("metadata", new RawValue(export.metadataJson())));
   }

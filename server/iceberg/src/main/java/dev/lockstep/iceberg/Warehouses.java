@@ -10,7 +10,10 @@ import java.util.Optional;
 final class Warehouses {
   static final String LATEST = "latest";
 
-  /** Selects a tag whose name would otherwise parse as a number or as {@link #LATEST}. */
+  /** The warehouse and prefix with which each request reads the latest version. */
+  static final String LIVE = "live";
+
+  /** Selects a tag whose name would otherwise parse as a number, {@link #LATEST} or {@link #LIVE}. */
   private static final String TAG_PREFIX = "tag:";
 
   private Warehouses() {}
@@ -26,8 +29,11 @@ final class Warehouses {
     return parseVersion(warehouse).orElse(new VersionSelector.Tagged(warehouse));
   }
 
-  /** Parses a path prefix. Only a number is valid, because any other selector can move. */
+  /** Parses a path prefix. Only {@link #LIVE} may move, so that no client mixes versions by mistake. */
   static VersionSelector parsePrefix(String prefix) {
+    if (prefix.equals(LIVE)) {
+      return new VersionSelector.Latest();
+    }
     return parseVersion(prefix)
         .orElseThrow(
             () ->

@@ -94,12 +94,24 @@ final class IcebergApiTest {
   }
 
   @Test
+  void readsTheLatestVersionAtEachLoadOfALiveWarehouse() throws Exception {
+    Catalog catalog = warehouse.openCatalog("live");
+    long firstVersion = warehouse.commitSql("INSERT INTO fleet.events VALUES (4)");
+    assertThat(getVersion(catalog)).isGreaterThanOrEqualTo(firstVersion);
+
+    long secondVersion = warehouse.commitSql("INSERT INTO fleet.events VALUES (5)");
+
+    assertThat(getVersion(catalog)).isGreaterThanOrEqualTo(secondVersion);
+  }
+
+  @Test
   void selectsVersionByNumberOrTag() throws Exception {
     warehouse.commitSql("INSERT INTO fleet.events VALUES (3)");
     warehouse.createTag("audit", emptyVersion);
     warehouse.createTag("2027", emptyVersion);
+    warehouse.createTag("live", emptyVersion);
 
-    for (String name : List.of(Long.toString(emptyVersion), "audit", "tag:2027")) {
+    for (String name : List.of(Long.toString(emptyVersion), "audit", "tag:2027", "tag:live")) {
       Catalog catalog = warehouse.openCatalog(name);
       assertThat(getVersion(catalog)).isEqualTo(emptyVersion);
       assertThat(catalog.loadTable(EVENTS).newScan().planFiles()).isEmpty();

@@ -60,6 +60,21 @@ final class SparkReadTest extends SparkTestBase {
   }
 
   @Test
+  void readsNewCommitsThroughALiveWarehouse() {
+    String table = createDataset() + ".events";
+    commitSql("CREATE TABLE %s AS SELECT 1 AS id".formatted(table));
+    useWarehouse("live");
+    var loadedRows = spark.table(table);
+
+    long version = commitSql("INSERT INTO %s VALUES (2)".formatted(table));
+
+    // The files of a table that was loaded earlier are still signed.
+    assertThat(loadedRows.collectAsList()).isNotEmpty();
+    spark.sql("REFRESH TABLE " + table);
+    assertSameRows(version, "SELECT id FROM %s ORDER BY id".formatted(table));
+  }
+
+  @Test
   void joinsRollupsToEventsDuringIngest() {
     String dataset = createDataset();
     AtomicLong ingestVersion = new AtomicLong();
