@@ -139,7 +139,8 @@ public final class IcebergApi {
     String prefix =
         warehouse.equals(Warehouses.LIVE)
             ? warehouse
-            : Long.toString(services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version());
+            : Long.toString(
+                services.resolver().createPin(Warehouses.parseWarehouse(warehouse)).version());
 
     ObjectNode config = Json.createObject();
     config.putObject("overrides").put("prefix", prefix);
@@ -217,7 +218,8 @@ public final class IcebergApi {
                 escaper.escape(table.getName().name()));
     exchange.sendJson(
         Json.createObject()
-            .putPOJO("config", Map.of("s3.signer.endpoint", signerPath, "signer.endpoint", signerPath))
+            .putPOJO(
+                "config", Map.of("s3.signer.endpoint", signerPath, "signer.endpoint", signerPath))
             .put("metadata-location", export.metadataLocation())
             .putRawValue("metadata", new RawValue(export.metadataJson())));
   }

@@ -13,7 +13,9 @@ final class Warehouses {
   /** The warehouse and prefix with which each request reads the latest version. */
   static final String LIVE = "live";
 
-  /** Selects a tag whose name would otherwise parse as a number, {@link #LATEST} or {@link #LIVE}. */
+  /**
+   * Selects a tag whose name would otherwise parse as a number, {@link #LATEST} or {@link #LIVE}.
+   */
   private static final String TAG_PREFIX = "tag:";
 
   private Warehouses() {}
@@ -29,7 +31,9 @@ final class Warehouses {
     return parseVersion(warehouse).orElse(new VersionSelector.Tagged(warehouse));
   }
 
-  /** Parses a path prefix. Only {@link #LIVE} may move, so that no client mixes versions by mistake. */
+  /**
+   * Parses a path prefix. Only {@link #LIVE} may move, so that no client mixes versions by mistake.
+   */
   static VersionSelector parsePrefix(String prefix) {
     if (prefix.equals(LIVE)) {
       return new VersionSelector.Latest();
