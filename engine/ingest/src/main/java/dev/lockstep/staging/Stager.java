@@ -414,6 +414,7 @@ public final class Stager {
             .toBuilder()
                 .setDecodedBytes(encoder.getDecodedBytes())
                 .setNullCount(encoder.getNullCount())
+                .setPageIndexBytes(encoder.getPageIndexBytes())
                 .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE)
                 .build();
     return WideBounds.omitRareBounds(schema, file);

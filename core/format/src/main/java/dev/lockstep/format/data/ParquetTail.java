@@ -188,14 +188,18 @@ public final class ParquetTail {
             new FileLocation.Tail(tail.remaining(), Checksums.compute(tail))));
   }
 
-  /**
-   * Verifies and splits {@code bytes}, the last {@code location.tail().length()} bytes of the file.
-   */
+  /** Verifies and splits the tail, with which {@code bytes} end. */
   public static ParquetTail parse(FileLocation location, byte[] bytes) {
-    ByteBuffer tail = ByteBuffer.wrap(bytes).asReadOnlyBuffer();
-    Checksums.verify(tail, requireNonNull(location.tail()).checksum(), "the tail of " + location);
-    int footerLength = Integer.reverseBytes(tail.getInt(bytes.length - FOOTER_SUFFIX_BYTES));
-    int footerOffset = bytes.length - FOOTER_SUFFIX_BYTES - footerLength;
+    return parse(location, ByteBuffer.wrap(bytes));
+  }
+
+  /** Like {@link #parse(FileLocation, byte[])}. */
+  public static ParquetTail parse(FileLocation location, ByteBuffer bytes) {
+    int length = Math.min(bytes.remaining(), requireNonNull(location.tail()).length());
+    ByteBuffer tail = bytes.slice(bytes.limit() - length, length).asReadOnlyBuffer();
+    Checksums.verify(tail, location.tail().checksum(), "the tail of " + location);
+    int footerLength = Integer.reverseBytes(tail.getInt(length - FOOTER_SUFFIX_BYTES));
+    int footerOffset = length - FOOTER_SUFFIX_BYTES - footerLength;
     ByteBuffer blockChecksums =
         location.isImported()
             ? location.tail().blockChecksums().asReadOnlyByteBuffer().slice()
@@ -228,6 +232,11 @@ public final class ParquetTail {
   /** Returns whether each block has a checksum, which a client's file may lack. */
   public boolean hasAllBlockChecksums() {
     return Math.ceilDiv(getBodyLength(), blockBytes) <= blockChecksums.remaining() / Integer.BYTES;
+  }
+
+  /** Like {@link #alignStart}, for a file that {@link #seal} wrote, before its tail is read. */
+  public static long alignSealedStart(long bodyLength, long offset) {
+    return offset - offset % findBlockBytes(bodyLength, TARGET_BLOCK_COUNT);
   }
 
   /** Rounds the start of a read down to a block boundary. */

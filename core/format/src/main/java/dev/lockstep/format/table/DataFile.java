@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *     bounds} still include them.
  * @param nullCount the NULLs in all columns; 0 if unknown
  * @param omitsBounds whether the writer knew true bounds for every column, and left out some
+ * @param pageIndexBytes the length of the page index, which ends where the tail starts; 0 if
+ *     unknown
  */
 public record DataFile(
     FileLocation location,
@@ -53,7 +55,8 @@ public record DataFile(
     Resolution resolution,
     @Nullable DeletionVector deletionVector,
     long nullCount,
-    boolean omitsBounds) {
+    boolean omitsBounds,
+    int pageIndexBytes) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -107,7 +110,8 @@ public record DataFile(
         Resolution.NONE,
         /* deletionVector= */ null,
         /* nullCount= */ 0,
-        /* omitsBounds= */ false);
+        /* omitsBounds= */ false,
+        /* pageIndexBytes= */ 0);
   }
 
   public DataFileBuilder toBuilder() {
@@ -245,6 +249,7 @@ public record DataFile(
         .setDeletionVector(null)
         .setNullCount(0)
         .setOmitsBounds(false)
+        .setPageIndexBytes(0)
         .setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE))
         .build();
   }
@@ -269,6 +274,7 @@ public record DataFile(
             .setDecodedBytes(decodedBytes)
             .setNullCount(nullCount)
             .setOmitsBounds(omitsBounds)
+            .setPageIndexBytes(pageIndexBytes)
             .setLevel(level)
             .setResolution(RESOLUTIONS.indexOf(resolution))
             .addAllImportIds(importIds)
@@ -309,6 +315,7 @@ public record DataFile(
         RESOLUTIONS.get(proto.getResolution()),
         proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null,
         proto.getNullCount(),
-        proto.getOmitsBounds());
+        proto.getOmitsBounds(),
+        proto.getPageIndexBytes());
   }
 }

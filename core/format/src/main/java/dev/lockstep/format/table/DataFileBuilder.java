@@ -21,10 +21,12 @@ public final class DataFileBuilder {
   private @Nullable DeletionVector deletionVector;
   private long nullCount;
   private boolean omitsBounds;
+  private int pageIndexBytes;
 
   DataFileBuilder(DataFile file) {
     this.nullCount = file.nullCount();
     this.omitsBounds = file.omitsBounds();
+    this.pageIndexBytes = file.pageIndexBytes();
     this.location = file.location();
     this.rowCount = file.rowCount();
     this.schemaId = file.schemaId();
@@ -100,6 +102,11 @@ public final class DataFileBuilder {
     return this;
   }
 
+  public DataFileBuilder setPageIndexBytes(int pageIndexBytes) {
+    this.pageIndexBytes = pageIndexBytes;
+    return this;
+  }
+
   public DataFile build() {
     return new DataFile(
         location,
@@ -116,6 +123,7 @@ public final class DataFileBuilder {
         resolution,
         deletionVector,
         nullCount,
-        omitsBounds);
+        omitsBounds,
+        pageIndexBytes);
   }
 }

@@ -7,8 +7,11 @@ import dev.lockstep.format.schema.ColumnType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
@@ -19,7 +22,7 @@ import org.apache.parquet.format.Statistics;
 
 /**
  * Parquet's page index of one row group, in the layout that compaction writes: the bounds of the
- * pages of one key column, and then the offsets of the pages of every column, which all start at
+ * pages of a few key columns, and then the offsets of the pages of every column, which all start at
  * the same rows.
  */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
@@ -27,26 +30,35 @@ public final class PageIndex {
   /**
    * Where the index of a row group is in its file.
    *
-   * @param keyColumnIndex the {@link ParquetColumn#getIndex} of the column with bounds
+   * @param keyColumnIndexes the {@link ParquetColumn#getIndex} of each column with bounds, in order
    */
-  public record Location(long offset, int length, int keyColumnIndex) {
+  public record Location(long offset, int length, List<Integer> keyColumnIndexes) {
     /** Returns empty if {@code rowGroup} has no page index, or one with another layout. */
     public static Optional<Location> find(RowGroup rowGroup) {
       List<ColumnChunk> chunks = rowGroup.getColumns();
-      ColumnChunk key =
-          chunks.stream().filter(ColumnChunk::isSetColumn_index_offset).findFirst().orElse(null);
-      if (key == null) {
+      List<Integer> keyIndexes =
+          IntStream.range(0, chunks.size())
+              .filter(index -> chunks.get(index).isSetColumn_index_offset())
+              .boxed()
+              .toList();
+      if (keyIndexes.isEmpty()) {
         return Optional.empty();
       }
-      long end = key.getColumn_index_offset() + key.getColumn_index_length();
+      long offset = chunks.get(keyIndexes.getFirst()).getColumn_index_offset();
+      long end = offset;
+      for (int index : keyIndexes) {
+        if (chunks.get(index).getColumn_index_offset() != end) {
+          return Optional.empty();
+        }
+        end += chunks.get(index).getColumn_index_length();
+      }
       for (ColumnChunk chunk : chunks) {
         if (chunk.getOffset_index_offset() != end) {
           return Optional.empty();
         }
         end += chunk.getOffset_index_length();
       }
-      long offset = key.getColumn_index_offset();
-      return Optional.of(new Location(offset, Math.toIntExact(end - offset), chunks.indexOf(key)));
+      return Optional.of(new Location(offset, Math.toIntExact(end - offset), keyIndexes));
     }
 
     public long getEnd() {
@@ -54,14 +66,21 @@ public final class PageIndex {
     }
   }
 
-  private final ColumnIndex keys = new ColumnIndex();
+  private final Map<Integer, ColumnIndex> keysByColumnIndex = new HashMap<>();
+  private final int pageCount;
   private final List<List<PageLocation>> pagesByColumn = new ArrayList<>();
   private final long rowCount;
 
-  /** Parses the bytes of a {@link Location}, for a row group of {@code rowCount} rows. */
-  public PageIndex(ByteBuffer input, long rowCount) throws IOException {
+  /** Parses the bytes of {@code location}, for a row group of {@code rowCount} rows. */
+  public PageIndex(ByteBuffer input, Location location, long rowCount) throws IOException {
     this.rowCount = rowCount;
-    ThriftStructs.readStruct(input, keys);
+    for (int columnIndex : location.keyColumnIndexes) {
+      ColumnIndex keys = new ColumnIndex();
+      ThriftStructs.readStruct(input, keys);
+      keysByColumnIndex.put(columnIndex, keys);
+    }
+    this.pageCount =
+        keysByColumnIndex.get(location.keyColumnIndexes.getFirst()).getNull_pagesSize();
     while (input.hasRemaining()) {
       OffsetIndex offsets = new OffsetIndex();
       ThriftStructs.readStruct(input, offsets);
@@ -78,7 +97,7 @@ public final class PageIndex {
   }
 
   public int getPageCount() {
-    return keys.getNull_pagesSize();
+    return pageCount;
   }
 
   /** Returns the row count for the page after the last. */
@@ -98,6 +117,7 @@ public final class PageIndex {
 
   /** Returns bounds that hold for a page of {@code keyColumn} after a cast to {@code type}. */
   public ColumnBounds computeKeyBounds(int page, ParquetColumn keyColumn, ColumnType type) {
+    ColumnIndex keys = keysByColumnIndex.get(keyColumn.getIndex());
     if (keys.getNull_pages().get(page)) {
       return ColumnBounds.ONLY_NULLS;
     }

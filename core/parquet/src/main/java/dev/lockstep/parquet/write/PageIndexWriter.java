@@ -5,7 +5,11 @@ import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.metadata.ThriftStructs;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.OffsetIndex;
@@ -15,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TBase;
 
 /**
- * Collects Parquet's page index of one file: for each row group, a {@code ColumnIndex} of the key
- * column and then an {@code OffsetIndex} of every column. See journal/page-indexes.md.
+ * Collects Parquet's page index of one file: for each row group, a {@code ColumnIndex} of each key
+ * column, and then an {@code OffsetIndex} of every column. See journal/page-indexes.md.
  */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 final class PageIndexWriter {
@@ -28,23 +32,31 @@ final class PageIndexWriter {
   /** The file offset and the length of a serialized index. */
   record Location(long offset, int length) {}
 
-  /** {@code columnIndex} is null for all but the key column. */
+  /** {@code columnIndex} is null for all but the key columns. */
   record ChunkIndexes(Location offsetIndex, @Nullable Location columnIndex) {}
 
-  /** {@code keyIndex} is null if a page has no statistics. */
-  private record RowGroup(List<EncodedChunk> chunks, long offset, @Nullable ColumnIndex keyIndex) {}
+  /** {@code keyIndexes} is by column index, and lacks a column with a page without statistics. */
+  private record RowGroup(
+      List<EncodedChunk> chunks, long offset, Map<Integer, ColumnIndex> keyIndexes) {}
 
-  private final int keyColumnIndex;
+  private final List<Integer> keyColumnIndexes;
   private final List<RowGroup> rowGroups = new ArrayList<>();
-  private @Nullable ColumnIndex nextKeyIndex;
+  private Map<Integer, ColumnIndex> nextKeyIndexes = new TreeMap<>();
 
-  PageIndexWriter(int keyColumnIndex) {
-    this.keyColumnIndex = keyColumnIndex;
+  PageIndexWriter(List<Integer> keyColumnIndexes) {
+    this.keyColumnIndexes = keyColumnIndexes;
   }
 
   /** Computes the bounds of the pages of the next row group, which has the given {@code rows}. */
   void describeKeys(List<ColumnBuffer> buffers, int[] rows, int start, int end) {
-    ColumnBuffer keys = buffers.get(keyColumnIndex);
+    for (int columnIndex : keyColumnIndexes) {
+      describePages(buffers.get(columnIndex), rows, start, end)
+          .ifPresent(index -> nextKeyIndexes.put(columnIndex, index));
+    }
+  }
+
+  private static Optional<ColumnIndex> describePages(
+      ColumnBuffer keys, int[] rows, int start, int end) {
     ColumnIndex index = new ColumnIndex().setBoundary_order(BoundaryOrder.UNORDERED);
     ColumnBuffer page = new ColumnBuffer(keys.getColumn(), PAGE_ROW_COUNT);
     for (int first = start; first < end; first += PAGE_ROW_COUNT) {
@@ -53,8 +65,7 @@ final class PageIndexWriter {
       Statistics statistics = new ChunkStatistics(page, page.getNullCount()).toParquet();
       boolean hasOnlyNulls = page.getValueCount() == 0;
       if (!hasOnlyNulls && !statistics.isSetMin_value()) {
-        nextKeyIndex = null;
-        return;
+        return Optional.empty();
       }
       index.addToNull_pages(hasOnlyNulls);
       index.addToMin_values(
@@ -63,13 +74,13 @@ final class PageIndexWriter {
           ByteBuffer.wrap(hasOnlyNulls ? new byte[0] : statistics.getMax_value()));
       index.addToNull_counts(statistics.getNull_count());
     }
-    nextKeyIndex = index;
+    return Optional.of(index);
   }
 
   /** Adds a row group whose {@code chunks} follow each other from {@code offset} on. */
   void addRowGroup(List<EncodedChunk> chunks, long offset) {
-    rowGroups.add(new RowGroup(chunks, offset, nextKeyIndex));
-    nextKeyIndex = null;
+    rowGroups.add(new RowGroup(chunks, offset, nextKeyIndexes));
+    nextKeyIndexes = new TreeMap<>();
   }
 
   /**
@@ -79,15 +90,17 @@ final class PageIndexWriter {
    */
   void writeIndexes(ByteSink output, long outputOffset, FooterWriter footer) {
     for (RowGroup rowGroup : rowGroups) {
-      Location keyIndex =
-          rowGroup.keyIndex == null ? null : writeIndex(rowGroup.keyIndex, output, outputOffset);
+      Map<Integer, Location> keyIndexes = new HashMap<>();
+      rowGroup.keyIndexes.forEach(
+          (columnIndex, index) ->
+              keyIndexes.put(columnIndex, writeIndex(index, output, outputOffset)));
       List<ChunkIndexes> indexes = new ArrayList<>();
       long chunkOffset = rowGroup.offset;
       for (EncodedChunk chunk : rowGroup.chunks) {
         indexes.add(
             new ChunkIndexes(
                 writeIndex(createOffsetIndex(chunk.pages(), chunkOffset), output, outputOffset),
-                indexes.size() == keyColumnIndex ? keyIndex : null));
+                keyIndexes.get(indexes.size())));
         chunkOffset += chunk.pages().compressedBytes();
       }
       footer.addRowGroup(rowGroup.chunks, rowGroup.offset, indexes);

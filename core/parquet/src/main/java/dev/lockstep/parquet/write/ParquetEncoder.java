@@ -61,6 +61,7 @@ public final class ParquetEncoder {
   private long nullCount;
   private long drainedBytes;
   private @Nullable PageIndexWriter pageIndex;
+  private int pageIndexBytes;
 
   public ParquetEncoder(List<Column> columns) {
     this(columns, EncodingProfile.PORTABLE);
@@ -128,11 +129,11 @@ public final class ParquetEncoder {
 
   /**
    * Gives the file small pages and a page index, so that a reader can fetch only the rows with one
-   * value of {@code keyColumn}. All rows must then be written by {@link #writeRows}.
+   * value of one of {@code keyColumns}. All rows must then be written by {@link #writeRows}.
    */
-  public void indexPages(Column keyColumn) {
+  public void indexPages(List<Column> keyColumns) {
     checkState(rowCount == 0, "rowCount=%s rows were written without a page index", rowCount);
-    pageIndex = new PageIndexWriter(columns.indexOf(keyColumn));
+    pageIndex = new PageIndexWriter(keyColumns.stream().map(columns::indexOf).toList());
   }
 
   /**
@@ -218,7 +219,9 @@ public final class ParquetEncoder {
   /** Writes the footer and returns the file, without the bytes that were drained. */
   public byte[] finish() {
     if (pageIndex != null) {
+      int indexOffset = output.getSize();
       pageIndex.writeIndexes(output, drainedBytes, footer);
+      pageIndexBytes = output.getSize() - indexOffset;
     }
     int footerOffset = output.getSize();
     footer.writeFooter(rowCount, output);
@@ -242,6 +245,11 @@ public final class ParquetEncoder {
 
   public long getDecodedBytes() {
     return decodedBytes;
+  }
+
+  /** Returns the length of the page index, once the file is finished. */
+  public int getPageIndexBytes() {
+    return pageIndexBytes;
   }
 
   public long getNullCount() {

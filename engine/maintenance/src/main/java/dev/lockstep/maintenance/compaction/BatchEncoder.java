@@ -188,6 +188,17 @@ final class BatchEncoder {
     return ranges;
   }
 
+  /**
+   * Sorts each {@code groupRowCount} consecutive indexes of {@code range} by {@code sortColumns}.
+   */
+  void sortGroups(int[] range, int groupRowCount, List<Column> sortColumns) {
+    RowOrder order = new RowOrder(range);
+    for (int start = 0; start < range.length; start += groupRowCount) {
+      order.sortRange(
+          selectBuffers(sortColumns), start, Math.min(range.length, start + groupRowCount));
+    }
+  }
+
   private List<ColumnBuffer> selectBuffers(List<Column> keys) {
     return keys.stream().map(columns::indexOf).map(buffers::get).toList();
   }

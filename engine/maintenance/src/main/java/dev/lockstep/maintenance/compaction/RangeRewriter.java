@@ -51,6 +51,8 @@ final class RangeRewriter {
   private final long inputHeapBytes;
   private final long inputBufferBytes;
 
+  private List<Column> pageOrder = List.of();
+
   /** The share of the inputs that fills the largest file. */
   private final double maxFileShare;
 
@@ -75,6 +77,14 @@ final class RangeRewriter {
     this.inputHeapBytes = BatchEncoder.estimateHeapBytes(schema.columns(), inputs, weights);
     this.inputBufferBytes = inputs.stream().mapToLong(weights::getBufferBytes).sum();
     this.maxFileShare = Math.min(1, (double) weights.getMaxOutputWeight() / inputWeight);
+  }
+
+  /**
+   * Sorts the rows within each row group by {@code columns} first. The sort columns then prune row
+   * groups, and these prune pages. Call it before {@link #writeRanges}.
+   */
+  void setPageOrder(List<Column> columns) {
+    pageOrder = columns;
   }
 
   /** Returns the largest share of the inputs that a slice should have on this node. */
@@ -131,7 +141,7 @@ final class RangeRewriter {
   }
 
   private void writeFile(SliceReader reader, ParquetEncoder encoder) {
-    TableRewriter.findIndexedColumn(schema, sortColumns).ifPresent(encoder::indexPages);
+    TableRewriter.indexPages(encoder, schema, pageOrder.isEmpty() ? sortColumns : pageOrder);
     // An added column has no bytes in the inputs, and hardly any in a buffer.
     long remainingBytes =
         (long) (maxFileShare < 1 ? maxFileShare * inputBufferBytes : Long.MAX_VALUE);
@@ -143,6 +153,9 @@ final class RangeRewriter {
       }
       remainingBytes -= rows.getBufferBytes();
       for (int[] order : rows.sortRows(List.of(), /* rangeCount= */ 1, sortColumns)) {
+        if (!pageOrder.isEmpty()) {
+          rows.sortGroups(order, TableRewriter.ROW_GROUP_ROW_COUNT, pageOrder);
+        }
         rows.writeRows(order, TableRewriter.ROW_GROUP_ROW_COUNT, encoder);
       }
     } while (remainingBytes > 0 && !encoder.isFooterFull() && reader.hasRows());

@@ -15,6 +15,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.Batch;
@@ -32,6 +33,8 @@ import java.util.stream.Collectors;
 final class TableRewriter {
   /** Small enough that a selective historical query skips most of a file. */
   static final int ROW_GROUP_ROW_COUNT = 61_440;
+
+  private static final int MAX_INDEXED_COLUMN_COUNT = 2;
 
   /** A merge of fewer decoded bytes waits for no memory. */
   static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
@@ -159,7 +162,12 @@ final class TableRewriter {
     RangeRewriter rewriter =
         new RangeRewriter(
             table, schema, merge.inputs(), sortColumns, weights, memory, taskSessions, stager);
-    TierRanges ranges = new TierRanges(session, table, merge, sortColumns.getFirst(), weights);
+    Column keyColumn = sortColumns.getFirst();
+    if (sortColumns.stream().skip(1).allMatch(OutputRanges::isTime)) {
+      NestedKeys.findColumn(session, table, merge.inputs().getLast(), keyColumn)
+          .ifPresent(column -> rewriter.setPageOrder(List.of(keyColumn, column)));
+    }
+    TierRanges ranges = new TierRanges(session, table, merge, keyColumn, weights);
     try {
       return checkRowCount(
           rewriter.writeRanges(ranges.listRanges(rewriter.getMaxSliceShare())),
@@ -320,17 +328,22 @@ final class TableRewriter {
         /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(),
         encoder -> {
           if (rows.length >= ROW_GROUP_ROW_COUNT && inputWeight >= weights.getLargeWeight()) {
-            findIndexedColumn(schema, sortColumns).ifPresent(encoder::indexPages);
+            indexPages(encoder, schema, sortColumns);
           }
           batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder);
         });
   }
 
-  /** Returns the column by which history is looked up. */
-  static Optional<Column> findIndexedColumn(TableSchema schema, List<Column> sortColumns) {
-    return sortColumns.stream()
-        .findFirst()
-        .filter(column -> !OutputRanges.isTime(column) && !schema.hasPrimaryKey());
+  /** Gives the pages bounds for the columns by which history is looked up, if there are any. */
+  static void indexPages(ParquetEncoder encoder, TableSchema schema, List<Column> sortColumns) {
+    List<Column> keyColumns =
+        sortColumns.stream()
+            .takeWhile(column -> !OutputRanges.isTime(column))
+            .limit(MAX_INDEXED_COLUMN_COUNT)
+            .toList();
+    if (!keyColumns.isEmpty() && !schema.hasPrimaryKey()) {
+      encoder.indexPages(keyColumns);
+    }
   }
 
   /** DuckDB needs a row count. A row group that long values make too large is split afterwards. */

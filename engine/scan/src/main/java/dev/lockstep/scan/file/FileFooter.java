@@ -49,9 +49,6 @@ record FileFooter(
   /** A filter or a rewrite can hold all columns of a segment at once. */
   private static final long MAX_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
-  /** Up to this size, one request caches the page indexes of all row groups for all lookups. */
-  private static final int MAX_SHARED_INDEX_BYTES = 128 << 10;
-
   private static final int BYTES_PER_FILE = 600;
   private static final int BYTES_PER_COLUMN = 200;
   private static final int BYTES_PER_CHUNK = 100;
@@ -66,7 +63,7 @@ record FileFooter(
       if (smallFooter != null) {
         return create(file, ParquetFooter.parse(smallFooter, location.length()), null);
       }
-      byte[] bytes = store.readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
+      byte[] bytes = store.readRanges(context, List.of(FileRange.ofMetadata(file))).getFirst();
       if (location.tail() == null) {
         return create(file, ParquetFooter.read(bytes), null);
       }
@@ -153,7 +150,7 @@ record FileFooter(
     return indexes.size() == rowGroups.size() ? indexes : List.of();
   }
 
-  /** Returns null if the table has dropped the key column. */
+  /** Returns null if the table has dropped the key columns. */
   private @Nullable IndexedPages createPageIndex(
       Segment.Source source,
       List<PageIndex.Location> indexes,
@@ -161,17 +158,21 @@ record FileFooter(
       List<Column> tableColumns) {
     PageIndex.Location location = indexes.get(rowGroupIndex);
     FileRange all = source.createRange(indexes.getFirst().offset(), indexes.getLast().getEnd());
-    FileRange range =
-        all.end() - all.start() <= MAX_SHARED_INDEX_BYTES
-            ? all
-            : source.createRange(location.offset(), location.getEnd());
+    FileRange range = FileRange.ofMetadata(file);
+    if (range.start() > all.start()) {
+      range =
+          all.getLength() <= FileRange.MAX_SHARED_INDEX_BYTES
+              ? all
+              : source.createRange(location.offset(), location.getEnd());
+    }
+    List<Column> keyColumns = new ArrayList<>();
     for (Column column : tableColumns) {
       int index = source.findColumnIndex(column.id());
-      if (index >= 0 && columns.get(index).getIndex() == location.keyColumnIndex()) {
-        return new IndexedPages(location, column, range);
+      if (index >= 0 && location.keyColumnIndexes().contains(columns.get(index).getIndex())) {
+        keyColumns.add(column);
       }
     }
-    return null;
+    return keyColumns.isEmpty() ? null : new IndexedPages(location, List.copyOf(keyColumns), range);
   }
 
   /** Returns the row after each segment of {@code rowGroup}, in ascending order. */

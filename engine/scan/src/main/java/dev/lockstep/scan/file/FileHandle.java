@@ -70,7 +70,7 @@ public final class FileHandle {
 
   /** Returns what {@link #loadSegments} would read. */
   public List<FileRange> listRequiredRanges() {
-    return peekSegments() == null ? List.of(FileRange.ofFooter(file.location())) : List.of();
+    return peekSegments() == null ? List.of(FileRange.ofMetadata(file)) : List.of();
   }
 
   /** Returns what {@link #readDeletionVector} would read, or nothing if the file has none. */

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.format.Checksums;
 import dev.lockstep.format.data.ParquetTail;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,6 +19,22 @@ import org.jspecify.annotations.Nullable;
  * @param blocks verifies a column chunk; null for the other kinds
  */
 public record FileRange(FileLocation location, long start, long end, @Nullable ParquetTail blocks) {
+  /** Up to this size, one request caches the page indexes of all row groups for all lookups. */
+  static final int MAX_SHARED_INDEX_BYTES = 128 << 10;
+
+  /** Like {@link #ofFooter}, with the page index unless that is large. This saves a round trip. */
+  static FileRange ofMetadata(DataFile file) {
+    FileRange footer = ofFooter(file.location());
+    int indexBytes = file.pageIndexBytes();
+    return footer.isWholeFile() || indexBytes == 0 || indexBytes > MAX_SHARED_INDEX_BYTES
+        ? footer
+        : new FileRange(
+            footer.location,
+            ParquetTail.alignSealedStart(footer.start, footer.start - indexBytes),
+            footer.end,
+            null);
+  }
+
   /** Returns the range that holds the footer: the tail of a large file, or all of a small one. */
   static FileRange ofFooter(FileLocation location) {
     FileLocation.Tail tail = location.tail();
@@ -60,6 +77,9 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
     FileLocation.Tail tail = location.tail();
     if (blocks != null) {
       blocks.verifyBlocks(blocks.alignStart(start), requested);
+    } else if (tail != null && getLength() > tail.length()) {
+      ByteBuffer body = requested.slice(requested.position(), getLength() - tail.length());
+      ParquetTail.parse(location, requested).verifyBlocks(start, body);
     } else {
       Checksums.verify(requested, tail == null ? location.checksum() : tail.checksum(), location);
     }

@@ -2,9 +2,9 @@ package dev.lockstep.scan.file;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.parquet.metadata.ChunkLocation;
 import dev.lockstep.parquet.metadata.PageIndex;
@@ -16,14 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects pages of one row group through its page index. See journal/page-indexes.md.
  *
- * @param keyColumn the table's column whose pages have bounds
+ * @param keyColumns the table's columns whose pages have bounds
  * @param requestRange what is fetched and cached for {@code location}, which it contains
  */
-record IndexedPages(PageIndex.Location location, Column keyColumn, FileRange requestRange) {
+record IndexedPages(PageIndex.Location location, List<Column> keyColumns, FileRange requestRange) {
   /**
    * A smaller chunk is read whole, which costs less than one more request: adjacent chunks share a
    * request, and all lookups share them in the cache.
@@ -44,18 +45,17 @@ record IndexedPages(PageIndex.Location location, Column keyColumn, FileRange req
       ScanContext context,
       Segment.Source source,
       Segment.RowGroupInfo rowGroup,
-      Predicate<ColumnBounds> mayMatch) {
+      Predicate<BoundsSource> mayMatch) {
     byte[] content = source.store().readRanges(context, List.of(requestRange)).getFirst();
     ByteBuffer input =
         ByteBuffer.wrap(
             content, (int) (location.offset() - requestRange.start()), location.length());
     try {
-      PageIndex index = new PageIndex(input, rowGroup.rowCount());
-      ParquetColumn keys = source.columns().get(source.findColumnIndex(keyColumn.id()));
+      PageIndex index = new PageIndex(input, location, rowGroup.rowCount());
       int firstPage = 0;
       int endPage = 0;
       for (int page = 0; page < index.getPageCount(); page++) {
-        if (mayMatch.test(index.computeKeyBounds(page, keys, keyColumn.type()))) {
+        if (mayMatch.test(getPageBounds(index, page, source))) {
           firstPage = endPage == 0 ? page : firstPage;
           endPage = page + 1;
         }
@@ -67,6 +67,20 @@ record IndexedPages(PageIndex.Location location, Column keyColumn, FileRange req
           "the page index of file %s is damaged: %s".formatted(source.file().location(), e),
           e);
     }
+  }
+
+  private BoundsSource getPageBounds(PageIndex index, int page, Segment.Source source) {
+    return columnId -> {
+      Column column = findKeyColumn(columnId);
+      return column == null
+          ? null
+          : index.computeKeyBounds(
+              page, source.columns().get(source.findColumnIndex(columnId)), column.type());
+    };
+  }
+
+  @Nullable Column findKeyColumn(int columnId) {
+    return Iterables.find(keyColumns, column -> column.id() == columnId, null);
   }
 
   private static Run createRun(

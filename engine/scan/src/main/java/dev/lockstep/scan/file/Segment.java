@@ -206,7 +206,7 @@ public final class Segment implements BoundsSource {
     }
     List<ColumnRef> columns = new ArrayList<>();
     lookup.collectColumns(this, columns);
-    return columns.stream().anyMatch(column -> column.id() == pageIndex.keyColumn().id());
+    return columns.stream().anyMatch(column -> pageIndex.findKeyColumn(column.id()) != null);
   }
 
   /**
@@ -215,10 +215,8 @@ public final class Segment implements BoundsSource {
    */
   public Segment selectPages(ScanContext context, CompiledFilter lookup) {
     IndexedPages pageIndex = requireNonNull(rowGroup.pageIndex);
-    int keyId = pageIndex.keyColumn().id();
-    IndexedPages.Run run =
-        pageIndex.selectPages(
-            context, source, rowGroup, keys -> lookup.mayMatch(id -> id == keyId ? keys : null));
+
+    IndexedPages.Run run = pageIndex.selectPages(context, source, rowGroup, lookup::mayMatch);
     return new Segment(
         source, rowGroup, baseRow, run.firstRow(), (int) (run.endRow() - run.firstRow()), run);
   }
