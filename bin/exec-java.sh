@@ -23,14 +23,11 @@ get_duties() {
   echo "${flag_value:-${file_value:-${LOCKSTEP_DUTIES:-query,ingest,sequencer,maintenance}}}" | tr '[:upper:]' '[:lower:]'
 }
 
-# Only queries gain from ZGC's short pauses, and beside other duties it needs spare cores and heap.
-# Options that name a collector start from G1. See journal/one-core-machines.md.
+# Only queries gain from ZGC's short pauses, and it needs spare cores and heap. Options that name a
+# collector start from G1. See journal/node-memory.md.
 prefers_zgc() {
-  local duties
-  duties=$(get_duties "$@")
-  [[ $duties == *query* && ! $* =~ Use[A-Za-z0-9]+GC|-Xmx[0-9]{1,3}[mM] ]] || return 1
-  [[ $duties =~ ingest|sequencer|maintenance ]] || return 0
-  (($(nproc) >= 4)) && [[ ! $* =~ -Xmx([1-3][gG]|[1-3][0-9]{3}[mM]) ]]
+  [[ $(get_duties "$@") == *query* && ! $* =~ Use[A-Za-z0-9]+GC ]] && (($(nproc) >= 4)) &&
+    [[ ! $* =~ -Xmx([1-3][gG]|[1-3]?[0-9]{1,3}[mM]) ]]
 }
 
 # DuckDB loads native code; Arrow uses direct buffers and sun.misc.Unsafe.
@@ -38,7 +35,12 @@ java_options=(
   --enable-native-access=ALL-UNNAMED
   --add-opens=java.base/java.nio=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow
+  -XX:+UseCompactObjectHeaders
 )
+# The JVM starts without a cache that does not fit its collector, heap or classes.
+if [[ -f ${LOCKSTEP_AOT_CACHE:-} && $command != prepare ]]; then
+  java_options+=("-XX:AOTCache=$LOCKSTEP_AOT_CACHE" '-Xlog:aot*=off' '-Xlog:cds*=off')
+fi
 case $command in
   catalog | store | node) java_options+=(-XX:+ExitOnOutOfMemoryError) ;;
   # A pause of the generator would count as the latency of its target.
@@ -52,6 +54,8 @@ if [[ $command =~ ^(node|store|catalog|bench)$ ]]; then
 fi
 # Short pauses and few page faults; see journal/node-runtime.md.
 if [[ $command == node ]]; then
+  # A larger heap would lose compressed pointers.
+  java_options+=(-XX:MaxRAMPercentage=37.5 -XX:ErgoHeapSizeLimit=30g)
   java_options+=(-XX:MaxHeapFreeRatio=100 -XX:MaxTenuringThreshold=1)
   if prefers_zgc "$@"; then
     # Without the interval, even a light load makes the whole heap resident.

@@ -1,7 +1,5 @@
 package dev.lockstep.common;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -32,8 +30,8 @@ public final class MemoryBudget {
   public static final long CHANGE_HISTORY_BYTES = HEAP_BYTES / 32;
   public static final long SEGMENT_CACHE_BYTES = HEAP_BYTES / 3;
 
-  /** The native memory of resident tables; see {@link #computeResidentBytes}. */
-  public static final long RESIDENT_BYTES = computeResidentBytes(getPhysicalBytes(), HEAP_BYTES);
+  /** For one statement of the Java executor. It fits beside others in the large leases' quarter. */
+  public static final long STATEMENT_BYTES = HEAP_BYTES / 6;
 
   /** A lease up to this size is never refused. */
   static final long MAX_FREE_BYTES = 64 << 10;
@@ -71,23 +69,6 @@ public final class MemoryBudget {
   MemoryBudget(long heapBytes, int maxLargeLoadCount, MonotonicClock clock) {
     this.heapBytes = heapBytes;
     this.loadQueue = new LoadQueue(this, heapBytes, maxLargeLoadCount, clock);
-  }
-
-  /**
-   * Returns at most the heap, and a quarter of the machine. The heap, the small files and DuckDB's
-   * default limit come first, and a quarter of the rest stays for the JVM and the operating system.
-   */
-  static long computeResidentBytes(long physicalBytes, long heapBytes) {
-    long smallFileBytes = heapBytes / 12;
-    long duckDbBytes = (1536L + 768) << 20;
-    long freeBytes = physicalBytes - heapBytes - smallFileBytes - duckDbBytes;
-    return Math.clamp(Math.min(freeBytes / 4 * 3, physicalBytes / 4), 0, heapBytes);
-  }
-
-  /** Returns the memory of the machine, or the limit of its container. */
-  private static long getPhysicalBytes() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-        .getTotalMemorySize();
   }
 
   public static MemoryBudget createForHeap() {

@@ -16,10 +16,14 @@ class MemoryBudgetTest {
 
   @Test
   void givesResidentTablesWhatTheHeapAndDuckDbLeave() {
-    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 1024 * MIB))
-        .isBetween(512 * MIB - 4, 512 * MIB);
-    assertThat(MemoryBudget.computeResidentBytes(4096 * MIB, 3072 * MIB)).isZero();
-    assertThat(MemoryBudget.computeResidentBytes(65_536 * MIB, 1024 * MIB)).isEqualTo(1024 * MIB);
+    MachineMemory smallMachine = new MachineMemory(4096 * MIB, 1536 * MIB);
+
+    assertThat(smallMachine.computeResidentBytes(128 * MIB)).isEqualTo(1536 * MIB);
+    assertThat(smallMachine.computeResidentBytes(1024 * MIB)).isEqualTo(640 * MIB);
+    assertThat(smallMachine.computeResidentBytes(smallMachine.getSharedBytes())).isZero();
+    assertThat(new MachineMemory(4096 * MIB, 3072 * MIB).computeResidentBytes(0)).isZero();
+    assertThat(new MachineMemory(65_536 * MIB, 1024 * MIB).computeResidentBytes(2048 * MIB))
+        .isEqualTo(1024 * MIB);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lockstep.query;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lockstep.common.MachineMemory;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.scan.resident.ResidentLimits;
 import java.nio.file.Path;
@@ -83,8 +84,8 @@ public record QueryConfig(
     private long diskCacheBytes = 8L << 30;
     private long decodedFileBytes = MemoryBudget.SEGMENT_CACHE_BYTES;
     private ResidentLimits residentLimits =
-        new ResidentLimits(MemoryBudget.RESIDENT_BYTES, /* isEager= */ false);
-    private long executorMemoryBytes = Runtime.getRuntime().maxMemory() / 12;
+        new ResidentLimits(MachineMemory.CURRENT.computeResidentBytes(0), /* isEager= */ false);
+    private long executorMemoryBytes = MemoryBudget.STATEMENT_BYTES;
     private int rowsPerWorker = 65_536;
     private long rowsPerFragment = FRAGMENT_ROWS_PER_CORE * threadCount;
     private long maxSerialRows = 2_000_000;

@@ -23,6 +23,7 @@ import dev.lockstep.cli.client.TagCommand;
 import dev.lockstep.cli.client.TokenCommand;
 import dev.lockstep.cli.client.VerifyCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
+import dev.lockstep.cli.cluster.PrepareCommand;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cli.role.CatalogCommand;
@@ -35,6 +36,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -86,7 +88,8 @@ public final class LockstepCommand {
           NodeCommand.class,
           CatalogCommand.class,
           StoreCommand.class,
-          StoreMembersCommand.class);
+          StoreMembersCommand.class,
+          PrepareCommand.class);
 
   private LockstepCommand() {}
 
@@ -96,15 +99,32 @@ public final class LockstepCommand {
     }
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
-    System.exit(createCommandLine().execute(arguments));
+    // Picocli takes most of a second to inspect all commands.
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && Objects.requireNonNull(type.getAnnotation(Command.class))
+                            .name()
+                            .equals(arguments[0]))
+            .toList();
+    System.exit(
+        (named.isEmpty() ? createCommandLine() : createCommandLine(named)).execute(arguments));
   }
 
   /** Returns the parser with all subcommands. Tests can redirect its output. */
   public static CommandLine createCommandLine() {
-    CommandLine commandLine = new CommandLine(new LockstepCommand());
+    List<Class<?>> subcommands = new ArrayList<>();
     ServiceLoader.load(CommandPlugin.class).stream()
-        .forEach(plugin -> commandLine.addSubcommand(plugin.type()));
-    SUBCOMMANDS.forEach(commandLine::addSubcommand);
+        .forEach(plugin -> subcommands.add(plugin.type()));
+    subcommands.addAll(SUBCOMMANDS);
+    return createCommandLine(subcommands);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new LockstepCommand());
+    subcommands.forEach(commandLine::addSubcommand);
     addHelpOptions(commandLine);
     String version =
         Objects.requireNonNull(LockstepCommand.class.getPackage()).getImplementationVersion();

@@ -6,7 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
-import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.common.MachineMemory;
 import dev.lockstep.common.Zones;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.QueryConfig;
@@ -177,7 +177,8 @@ public record NodeConfig(
       long fragmentRowsPerCore,
       long shardBytes) {
     /** A node has room for two shards, or for one while it loads another. */
-    public static final long DEFAULT_SHARD_BYTES = MemoryBudget.RESIDENT_BYTES / 2;
+    public static final long DEFAULT_SHARD_BYTES =
+        MachineMemory.CURRENT.computeResidentBytes(0) / 2;
 
     private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
     private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;

@@ -11,6 +11,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.storage.ConditionalPutProbe;
+import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.net.URI;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Keeps a node that can become the sequencer from starting on a copy of the store, also when no
@@ -70,7 +72,9 @@ final class StoreEndpointCheck {
         return;
       }
       if (record.addEndpoints(own)) {
-        LOG.info("recorded the store endpoints {}", own);
+        // The warehouse of a warm-up is in memory, and has no endpoint to report.
+        LOG.atLevel(backends.store() instanceof InMemoryObjectStore ? Level.DEBUG : Level.INFO)
+            .log("recorded the store endpoints {}", own);
         return;
       }
     }

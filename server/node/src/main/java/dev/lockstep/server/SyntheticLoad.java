@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Commits and queries of the common types and forms, sent over HTTP. Thread-safe. */
-final class SyntheticLoad {
+public final class SyntheticLoad {
   private static final int TIMEOUT_MILLIS = 30_000;
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
   private static final int ROWS_PER_OPERATION = 40;
@@ -33,6 +33,7 @@ final class SyntheticLoad {
   private static final int TENANT_COUNT = 8;
   private static final int TENANTS_PER_COMMIT = 2;
   private static final int QUERIES_PER_SHAPE = 2;
+  private static final int ROUNDS_PER_COLD_READ = 16;
   private static final int WINDOW_MINUTES = 32;
   private static final LocalDateTime START_TIME = LocalDateTime.of(2020, 1, 1, 0, 0);
 
@@ -46,7 +47,14 @@ final class SyntheticLoad {
           "CREATE TABLE sample.facts (%s)".formatted(COLUMNS),
           "CREATE TABLE sample.totals (%s)".formatted(COLUMNS),
           "CREATE TABLE sample.items (%s, PRIMARY KEY (tenant, item))".formatted(COLUMNS),
-          "CREATE TABLE sample.units (%s, PRIMARY KEY (tenant, unit))".formatted(COLUMNS));
+          "CREATE TABLE sample.units (%s, PRIMARY KEY (tenant, unit))".formatted(COLUMNS),
+          "CREATE TABLE sample.events (%s)".formatted(COLUMNS),
+          """
+          CREATE MATERIALIZED VIEW sample.daily AS
+          SELECT tenant, unit, at_time::DATE AS day, count(*) AS row_count, sum(size) AS size
+          FROM sample.events GROUP BY ALL\
+          """,
+          "CREATE POLICY own ON ALL TABLES IN SCHEMA sample USING (tenant = lockstep_claim('tenant'))");
 
   /** The parameters are a tenant and two times. */
   private static final List<String> QUERIES =
@@ -84,10 +92,18 @@ final class SyntheticLoad {
             WHERE tenant = $1 AND item IN ('item-1', 'item-2')
               AND at_time > $2::TIMESTAMP AND at_time <= $3::TIMESTAMP)
           SELECT at_time::DATE, flag, rank() OVER (ORDER BY amount) FROM recent LIMIT 9\
+          """,
+          """
+          SELECT u.item, count(*), sum(e.size), count(*) FILTER (WHERE e.unit >= 9)
+          FROM sample.events e JOIN sample.units u ON u.tenant = e.tenant AND u.unit = e.unit
+          WHERE e.tenant = $1 AND e.at_time >= $2::TIMESTAMP::DATE
+            AND e.at_time < $3::TIMESTAMP::DATE + 1
+          GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9\
           """);
 
   private final List<URI> urls;
   private final String token;
+  private final SyntheticIssuer issuer = new SyntheticIssuer();
   private final BooleanSupplier isCancelled;
   private final AtomicInteger commitCount = new AtomicInteger();
 
@@ -96,6 +112,20 @@ final class SyntheticLoad {
     this.isCancelled = isCancelled;
     this.urls = urls;
     this.token = token;
+  }
+
+  /** Runs every kind of request {@code roundCount} times on the empty warehouse at {@code url}. */
+  public static void runTraining(URI url, String adminToken, int roundCount) {
+    SyntheticLoad load = new SyntheticLoad(List.of(url), adminToken, () -> false);
+    load.createTables();
+    for (int round = 0; round < roundCount; round++) {
+      load.sendCommit();
+      load.sendNewShape();
+      load.sendQueries();
+      if (round % ROUNDS_PER_COLD_READ == 0) {
+        load.clearCaches();
+      }
+    }
   }
 
   void createTables() {
@@ -109,12 +139,16 @@ final class SyntheticLoad {
                         index / HISTORY_ROWS_PER_MINUTE,
                         index % ROWS_PER_OPERATION))
             .toList();
-    sendOperations(List.of(Map.of("op", "append", "table", "sample.facts", "rows", rows)));
+    sendOperations(
+        List.of(
+            Map.of("op", "append", "table", "sample.facts", "rows", rows),
+            Map.of("op", "append", "table", "sample.events", "rows", rows)));
+    sendRequest(urls.getFirst().resolve("/v1/issuers"), token, issuer.describeIssuer());
   }
 
   /** Makes the next queries fetch and decode their files, as the first real ones will. */
   void clearCaches() {
-    sendRequest(urls.getLast().resolve("/v1/cache/clear"), Map.of());
+    sendRequest(urls.getLast().resolve("/v1/cache/clear"), token, Map.of());
   }
 
   void sendCommit() {
@@ -131,6 +165,7 @@ final class SyntheticLoad {
     sendOperations(
         List.of(
             Map.of("op", "append", "table", "sample.facts", "rows", rows),
+            Map.of("op", "append", "table", "sample.events", "rows", rows),
             Map.of("op", "upsert", "table", "sample.items", "rows", rows),
             Map.of("op", "upsert", "table", "sample.units", "rows", rows),
             Map.of("op", "overwrite", "table", "sample.totals", "where", predicate, "rows", rows)));
@@ -139,8 +174,15 @@ final class SyntheticLoad {
   void sendQueries() {
     for (int index = 0; index < QUERIES_PER_SHAPE; index++) {
       URI url = urls.get(index % urls.size());
-      sendQueries((sql, parameters) -> sendQuery(url, sql, parameters));
+      sendQueries((sql, parameters) -> sendQuery(url, chooseToken(parameters), sql, parameters));
     }
+  }
+
+  /** Half of the queries come from their tenant. */
+  private String chooseToken(List<?> parameters) {
+    return ThreadLocalRandom.current().nextBoolean()
+        ? token
+        : issuer.getJwt(parameters.getFirst().toString());
   }
 
   void sendQueries(SyntheticClient client) {
@@ -160,10 +202,11 @@ final class SyntheticLoad {
     }
   }
 
-  /** Sends a query that has to be parsed, because its alias is new after each commit. */
+  /** Sends a query whose text and JWT are new after each commit. */
   void sendNewShape() {
     sendQuery(
         urls.getFirst(),
+        issuer.signJwt("0"),
         "SELECT count(*) AS count_%d FROM sample.items WHERE item < 'j'"
             .formatted(commitCount.get()),
         List.of());
@@ -186,31 +229,33 @@ final class SyntheticLoad {
     return START_TIME.plusMinutes(minuteCount) + ":00";
   }
 
-  private void sendQuery(URI url, String sql, List<?> parameters) {
+  private void sendQuery(URI url, String bearer, String sql, List<?> parameters) {
     sendRequest(
         url.resolve("/v1/query"),
+        bearer,
         Map.of("statements", List.of(Map.of("sql", sql, "parameters", parameters))));
   }
 
   private void sendOperations(List<? extends Map<String, ?>> operations) {
     sendRequest(
         urls.getFirst().resolve("/v1/commits"),
+        token,
         Map.of("base_version", "latest", "operations", operations));
   }
 
-  private void sendRequest(URI url, Map<String, ?> body) {
+  private static void sendRequest(URI url, String bearer, Map<String, ?> body) {
     try {
-      postJson(url, body);
+      postJson(url, bearer, body);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void postJson(URI url, Map<String, ?> body) throws IOException {
+  private static void postJson(URI url, String bearer, Map<String, ?> body) throws IOException {
     // HttpClient would add threads, and much code of its own for the compilers.
     HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     connection.setReadTimeout(TIMEOUT_MILLIS);
-    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Authorization", "Bearer " + bearer);
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setRequestProperty("Idempotency-Key", UUID.randomUUID().toString());
     connection.setDoOutput(true);

@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * as they do the same. Real commits replace the synthetic ones, and end the load on a node without
  * spare cores, if there are no queries to prepare for.
  *
- * <p>If the cluster has working sets, the synthetic load only accompanies their {@link
- * StartupReplay}, and the node is ready when both have ended. Otherwise it is ready at once.
+ * <p>If the cluster has working sets, the node is ready after their {@link StartupReplay}, which
+ * the synthetic load accompanies only on spare cores. Otherwise it is ready at once.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -62,7 +62,7 @@ final class WarmUp implements AutoCloseable {
   private static final Duration MAX_LOAD_TIME = Duration.ofSeconds(40);
 
   /** No query is repeated after this time. */
-  private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(15);
+  private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(8);
 
   /** A short replay does not end the synthetic load before this many rounds. */
   private static final int MIN_SYNTHETIC_ROUNDS = 10;
@@ -123,7 +123,11 @@ final class WarmUp implements AutoCloseable {
               : Optional.empty();
       int queryCount = 0;
       int roundCount;
-      if (replay.isPresent()) {
+      if (replay.isPresent() && getClientCount() == 1) {
+        // The synthetic nodes would take more of the core than the replay does.
+        queryCount = runReplay(replay.get());
+        roundCount = 0;
+      } else if (replay.isPresent()) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           Future<Integer> result = executor.submit(() -> runReplay(replay.get()));
           roundCount = runSyntheticLoad(count -> count >= MIN_SYNTHETIC_ROUNDS && result.isDone());

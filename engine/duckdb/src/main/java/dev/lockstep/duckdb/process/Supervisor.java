@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.MachineMemory;
 import dev.lockstep.duckdb.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,8 @@ public final class Supervisor {
       Maps.toMap(List.of(Workload.values()), ProcessGroup::new);
   private final Map<Long, Map<Workload, Long>> memoryBytesByDatabaseId = new ConcurrentHashMap<>();
   private final AtomicLong lastDatabaseId = new AtomicLong();
+
+  private final Set<LongConsumer> sizeListeners = ConcurrentHashMap.newKeySet();
 
   private Supervisor() {
     Thread.ofPlatform().name("duckdb-supervisor").daemon().start(this::superviseProcesses);
@@ -54,6 +59,15 @@ public final class Supervisor {
   public void removeDatabase(long id) {
     memoryBytesByDatabaseId.remove(id);
     listProcesses().forEach(process -> process.closeDatabase(id));
+  }
+
+  /** Gives {@code listener} the resident size of all processes after each check. */
+  public void addSizeListener(LongConsumer listener) {
+    sizeListeners.add(listener);
+  }
+
+  public void removeSizeListener(LongConsumer listener) {
+    sizeListeners.remove(listener);
   }
 
   /** Returns the resident size of all processes. */
@@ -92,27 +106,36 @@ public final class Supervisor {
    * Beyond either bound, the process that is furthest above its share is killed.
    */
   private void enforceMemoryLimit() {
-    long freeBytes =
-        OVERHEAD_BYTES + getShareBytes(Workload.QUERIES) + getShareBytes(Workload.WRITES);
+    long queryBytes = OVERHEAD_BYTES + getShareBytes(Workload.QUERIES);
+    // A small machine has no room for the largest query and the largest write at once.
+    long maxBytes =
+        Math.clamp(
+            MachineMemory.CURRENT.getSharedBytes(),
+            queryBytes,
+            queryBytes + getShareBytes(Workload.WRITES));
+    long totalBytes = 0;
     ChildProcess largest = null;
     long largestExcessBytes = Long.MIN_VALUE;
     for (ChildProcess process : listProcesses()) {
       long residentBytes = process.readResidentBytes();
       long excessBytes = residentBytes - getShareBytes(process.getWorkload());
-      freeBytes -= residentBytes;
+      totalBytes += residentBytes;
       if (excessBytes > largestExcessBytes) {
         largest = process;
         largestExcessBytes = excessBytes;
       }
     }
     if (largest != null
-        && (freeBytes < 0
+        && (totalBytes > maxBytes
             || largestExcessBytes > OVERHEAD_BYTES + getShareBytes(largest.getWorkload()))) {
       LOG.warn(
           "Killing {}, which is {} MiB above its share of memory",
           largest,
           largestExcessBytes >> 20);
       largest.kill(ExitCause.MEMORY);
+    }
+    for (LongConsumer listener : sizeListeners) {
+      listener.accept(totalBytes);
     }
   }
 

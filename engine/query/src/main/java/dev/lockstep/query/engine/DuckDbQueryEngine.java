@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lockstep.common.MachineMemory;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.Workload;
+import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
@@ -73,6 +75,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
   private final Components components;
+  private final NativeMemoryBalancer memoryBalancer;
   private final LongAdder statementCount = new LongAdder();
 
   public DuckDbQueryEngine(QueryConfig config, ObjectStore store) {
@@ -85,6 +88,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
     Path directory = prepareDirectory(config.directory());
     this.components = Components.create(config, directory, store, clock, wallClock);
     getMemoryBudget().setCacheListener(components.scanner()::setBorrowedBytes);
+    this.memoryBalancer =
+        new NativeMemoryBalancer(MachineMemory.CURRENT, components.scanner(), clock);
+    Supervisor.getInstance().addSizeListener(memoryBalancer);
   }
 
   /** Nothing vouches for the files of an earlier run, so they are deleted. */
@@ -434,6 +440,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
   @Override
   public void close() {
+    Supervisor.getInstance().removeSizeListener(memoryBalancer);
     components.database().close();
     components.scanner().close();
     components.temporaryFiles().awaitDeletions();

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
  * @param internalScanner reads the files without affecting what the node follows
  * @param assignments the keys that this node holds of each sharded dataset
  * @param usedBytes the native memory of all tables, those that only scans still hold included
+ * @param maxBytes what other processes leave of the capacity
  */
 record ResidentEnvironment(
     ResidentLimits limits,
@@ -27,9 +28,10 @@ record ResidentEnvironment(
     Executor executor,
     BiFunction<ScanContext, ScanRequest, Scan> internalScanner,
     LocalShards assignments,
-    AtomicLong usedBytes) {
+    AtomicLong usedBytes,
+    AtomicLong maxBytes) {
   /** Returns whether the tables use more than {@code fraction} of the capacity. */
   boolean exceedsCapacity(double fraction) {
-    return usedBytes.get() > fraction * limits.capacityBytes();
+    return usedBytes.get() > fraction * Math.min(limits.capacityBytes(), maxBytes.get());
   }
 }

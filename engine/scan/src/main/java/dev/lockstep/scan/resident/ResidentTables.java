@@ -87,7 +87,8 @@ public final class ResidentTables {
             executor,
             internalScanner,
             assignments,
-            new AtomicLong());
+            new AtomicLong(),
+            new AtomicLong(Long.MAX_VALUE));
     this.fileScanner = fileScanner;
     this.lastTickNanos = clock.getNanos();
   }
@@ -366,6 +367,12 @@ public final class ResidentTables {
                 requestEviction();
               });
     }
+  }
+
+  /** Evicts rows until the tables fit into {@code byteCount}, and keeps them within it. */
+  public void setMaxBytes(long byteCount) {
+    environment.maxBytes().set(byteCount);
+    requestEviction();
   }
 
   private void requestEviction() {

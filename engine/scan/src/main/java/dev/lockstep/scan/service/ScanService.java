@@ -444,6 +444,11 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     return memory.getUsedBytes() + smallFiles.getUsedBytes();
   }
 
+  /** See {@link ResidentTables#setMaxBytes}. */
+  public void setMaxResidentBytes(long byteCount) {
+    residentTables.setMaxBytes(byteCount);
+  }
+
   public long getResidentBytes() {
     return residentTables.getUsedBytes();
   }

@@ -186,8 +186,30 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Optimizations to turn off, to measure them: ${COMPLETION-CANDIDATES}.")
   private Set<Optimization> disabledOptimizations = Set.of();
 
+  /** A node, and the clients that are closed after it. */
+  public record Running(
+      Node node, ObjectStore store, ZooKeeperCatalog catalog, WitnessClient witnesses)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      try (store;
+          catalog;
+          witnesses) {
+        node.close();
+      }
+    }
+  }
+
   @Override
   public Integer call() {
+    Running running = startNode();
+    ServerProcess.closeOnShutdown(running);
+    running.node().awaitTermination();
+    return CommandLine.ExitCode.OK;
+  }
+
+  /** Returns once the node serves requests. */
+  public Running startNode() {
     NodeConfig nodeConfig = createNodeConfig();
     TlsFiles tlsFiles = nodeConfig.network().security().tls();
     S3Config storeConfig = backends.createStoreConfig();
@@ -220,16 +242,7 @@ public final class NodeCommand implements Callable<Integer> {
             SyntheticSessions::new);
     postgres.serve(node.getServices());
     node.addPortDrain(postgres::close);
-    ServerProcess.closeOnShutdown(
-        () -> {
-          try (store;
-              catalog;
-              witnesses) {
-            node.close();
-          }
-        });
-    node.awaitTermination();
-    return CommandLine.ExitCode.OK;
+    return new Running(node, store, catalog, witnesses);
   }
 
   private NodeConfig createNodeConfig() {

@@ -18,9 +18,9 @@ class NodeJvmOptionsTest {
           """
           8 | ''        | ''                                         | ZGC
           2 | ''        | ''                                         | G1GC
-          1 | query     | ''                                         | ZGC
-          1 | query     | -Xmx1g                                     | ZGC
-          1 | query     | -Xmx512m                                   | G1GC
+          1 | query     | ''                                         | G1GC
+          8 | query     | -Xmx4096m                                  | ZGC
+          8 | query     | -Xmx512m                                   | G1GC
           8 | ''        | -Xmx2048m                                  | G1GC
           8 | sequencer | ''                                         | G1GC
           8 | ''        | --duties ingest,maintenance --name query-1 | G1GC
