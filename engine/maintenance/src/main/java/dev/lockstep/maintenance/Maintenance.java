@@ -42,12 +42,17 @@ public final class Maintenance implements AutoCloseable {
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
   private final DatasetCompactor compactor;
+  private final MergeHelper mergeHelper;
   private final Collector collector;
   private final OrphanScanner orphanScanner;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   private Maintenance(
-      MaintenanceContext context, MaintenanceMetrics metrics, DatasetCompactor compactor) {
+      MaintenanceContext context,
+      MaintenanceMetrics metrics,
+      DatasetCompactor compactor,
+      MergeHelper mergeHelper) {
+    this.mergeHelper = mergeHelper;
     this.context = context;
     this.metrics = metrics;
     this.compactor = compactor;
@@ -66,8 +71,9 @@ public final class Maintenance implements AutoCloseable {
     MaintenanceMetrics metrics = new MaintenanceMetrics();
     DatasetCompactor compactor =
         new DatasetCompactor(context, engine, scratchDirectory, duties, metrics, maxOutputBytes);
-    Maintenance maintenance = new Maintenance(context, metrics, compactor);
     CompactionScheduler compactions = new CompactionScheduler(context, compactor, duties, metrics);
+    Maintenance maintenance =
+        new Maintenance(context, metrics, compactor, compactions.getMergeHelper());
     var _ = maintenance.closed.thenRun(compactions::close);
     Checkpointer checkpointer = new Checkpointer(context, metrics);
     Supplier<Duration> cleanupInterval =
@@ -175,6 +181,11 @@ public final class Maintenance implements AutoCloseable {
 
   public MaintenanceMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns what runs the merges that other nodes delegate to this one. */
+  public MergeHelper getMergeHelper() {
+    return mergeHelper;
   }
 
   /** See {@link DatasetCompactor#runRewrite}. Any node may call it. */

@@ -55,6 +55,11 @@ public interface MaintenanceDuties {
     return Optional.empty();
   }
 
+  /** Returns the other nodes with this duty. Each has an equal instance in every result. */
+  default List<MergeHelper> listMergeHelpers() {
+    return List.of();
+  }
+
   /** Returns whether this node has no other duty, for which compaction must leave cores. */
   default boolean isOnlyDuty() {
     return false;

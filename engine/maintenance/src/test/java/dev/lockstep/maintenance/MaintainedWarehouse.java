@@ -82,7 +82,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
   public final Collector collector;
   public final OrphanScanner orphanScanner;
 
-  private final Path directory;
+  public final Path directory;
   private final CommitService commits;
   private final Checkpointer checkpointer;
   private final AtomicLong counter = new AtomicLong();
@@ -289,7 +289,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
       wasDue |=
           compactor.sealRun(snapshot, table, _ -> true, /* takesOverdueRuns= */ false, () -> {});
       wasDue |= compactor.compactLargeFiles(snapshot, table, agedVersion, () -> {});
-      wasDue |= mergesTiers && compactor.mergeTier(snapshot, table, _ -> {}, () -> {});
+      wasDue |= mergesTiers && compactor.getTierMerger().mergeGroup(snapshot, table, () -> {});
     }
     return wasDue;
   }

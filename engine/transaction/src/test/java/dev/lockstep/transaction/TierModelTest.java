@@ -145,20 +145,21 @@ final class TierModelTest {
   /** The other compactor stands for another node, or for the successor of a paused one. */
   private void mergeDuringOtherSteps() {
     Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-    compactor.mergeTier(
-        snapshot,
-        snapshot.getTable(TABLE),
-        _ -> {},
-        () -> {
-          changeTable();
-          DatasetCompactor other =
-              random.nextInt(3) == 0
-                  ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES)
-                  : compactor;
-          warehouse.compactUntilIdle(
-              other, TABLE.toString(), random.nextBoolean() ? 0 : Long.MAX_VALUE - 1);
-          mergeTier(other);
-        });
+    compactor
+        .getTierMerger()
+        .mergeGroup(
+            snapshot,
+            snapshot.getTable(TABLE),
+            () -> {
+              changeTable();
+              DatasetCompactor other =
+                  random.nextInt(3) == 0
+                      ? warehouse.createErasingCompactor(MAX_OUTPUT_BYTES)
+                      : compactor;
+              warehouse.compactUntilIdle(
+                  other, TABLE.toString(), random.nextBoolean() ? 0 : Long.MAX_VALUE - 1);
+              mergeTier(other);
+            });
     assertThat(compactor.listFailingTableIds()).isEmpty();
   }
 
@@ -263,7 +264,7 @@ final class TierModelTest {
 
   private boolean mergeTier(DatasetCompactor merger) {
     Snapshot snapshot = warehouse.getSnapshot(warehouse.getLatestVersion());
-    return merger.mergeTier(snapshot, snapshot.getTable(TABLE), _ -> {}, () -> {});
+    return merger.getTierMerger().mergeGroup(snapshot, snapshot.getTable(TABLE), () -> {});
   }
 
   private Table getTable() {

@@ -17,6 +17,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.MergeHelper;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,16 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
   boolean compactsTable(TableName table) {
     return mayOwnDatasets()
         && createTableFilter(Identifiers.normalize(table.dataset())).test(table.name());
+  }
+
+  @Override
+  public List<MergeHelper> listMergeHelpers() {
+    return membership.getView().getMembers().stream()
+        .filter(
+            member ->
+                member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()))
+        .<MergeHelper>map(member -> new RemoteMergeHelper(rpcClient, member.rpcAddress()))
+        .toList();
   }
 
   @Override

@@ -288,6 +288,7 @@ final class NodeAssembly {
     }
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
     Maintenance maintenance = startMaintenance(commits, retention, resolver, duties);
+    RemoteMergeHelper.registerHandler(rpcServer, maintenance.getMergeHelper());
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),

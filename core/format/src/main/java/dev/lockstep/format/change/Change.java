@@ -230,6 +230,13 @@ public sealed interface Change {
       return new Compact(target, NO_SNAPSHOT_VERSION, List.of(entry.getKey()), List.of(contents));
     }
 
+    /** Returns the position of the first output. With a stride, the first input decides it. */
+    public long getFirstPosition() {
+      return positionStride > 0
+          ? removed.getFirst().position()
+          : removed.stream().mapToLong(FileEntry.Key::position).min().orElseThrow();
+    }
+
     /** Returns whether {@link #replaceEntry} created this change. */
     public boolean keepsSequence() {
       return snapshotVersion == NO_SNAPSHOT_VERSION;

@@ -301,7 +301,7 @@ final class RootEditor {
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
                 : editor.addReplacement(
-                    removed, content, first.sequence(), version, /* positionOffset= */ 0));
+                    removed, content, first.sequence(), version, first.position()));
       }
       return;
     }
@@ -313,7 +313,7 @@ final class RootEditor {
       addedEntries.add(editor.addMovedDelete(first, copy, sequence));
       return;
     }
-    long positionOffset = 0;
+    long position = compact.getFirstPosition();
     for (EntryContent content : compact.contents()) {
       // A file without a deleted row is kept, and the ledger knows its object by its first version.
       long objectVersion =
@@ -322,9 +322,8 @@ final class RootEditor {
               .mapToLong(FileEntry::objectVersion)
               .findFirst()
               .orElse(version);
-      addedEntries.add(
-          editor.addReplacement(removed, content, sequence, objectVersion, positionOffset));
-      positionOffset += compact.positionStride();
+      addedEntries.add(editor.addReplacement(removed, content, sequence, objectVersion, position));
+      position += compact.positionStride();
     }
   }
 

@@ -120,9 +120,7 @@ public final class TableEditor {
       EntryContent content,
       long sequence,
       long objectVersion,
-      long positionOffset) {
-    long position =
-        inputs.stream().mapToLong(FileEntry::position).min().orElseThrow() + positionOffset;
+      long position) {
     long writeSequence =
         content.isDelete()
             ? sequence

@@ -16,6 +16,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.MergeHelper;
 import dev.lockstep.maintenance.PointerTimeline;
 import dev.lockstep.maintenance.compaction.DatasetCompactor.RoundResult;
 import dev.lockstep.maintenance.throttle.BacklogThrottle;
@@ -144,8 +145,7 @@ public final class CompactionScheduler {
     this.ownership = new TableOwnership(duties, context.scheduler());
     this.metrics = metrics;
     this.largeRewrites = new LargeRewrites(context, compactor, ownership, duties, metrics);
-    this.tierSteps =
-        new TierSteps(context, compactor, ownership::ownsTable, duties.isOnlyDuty(), metrics);
+    this.tierSteps = new TierSteps(context, compactor.getTierMerger(), ownership, duties, metrics);
     this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
     this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
@@ -411,6 +411,11 @@ public final class CompactionScheduler {
     Set<Long> failingTableIds = compactor.listFailingTableIds();
     return tables.stream()
         .allMatch(table -> !failingTableIds.contains(table.getId()) && isSettled(table));
+  }
+
+  /** Returns what runs the merges that other nodes delegate to this one. */
+  public MergeHelper getMergeHelper() {
+    return tierSteps;
   }
 
   /** Starts no further seal, major or tier step. */

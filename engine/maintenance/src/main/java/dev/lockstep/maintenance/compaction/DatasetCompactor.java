@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -60,6 +59,7 @@ public final class DatasetCompactor {
 
   private final InputClaims claims;
   private final PlanRunner runner;
+  private final TierMerger tierMerger;
   private final OversizedFiles oversizedFiles;
   private final MisdescribedFiles misdescribedFiles;
   private final Executor minorPool;
@@ -127,6 +127,7 @@ public final class DatasetCompactor {
             memory,
             sortOrders,
             claims);
+    this.tierMerger = new TierMerger(runner);
   }
 
   /** Runs another component's {@code rewrite} of {@code inputs} within the heap of the merges. */
@@ -308,38 +309,9 @@ public final class DatasetCompactor {
         });
   }
 
-  /**
-   * Merges a due group of the sealed files of {@code table} on this thread, and returns false if
-   * none was due.
-   *
-   * @param dueCountListener gets the number of files in all due groups
-   * @param claimListener runs once the inputs are claimed, so that another step can start
-   */
-  public boolean mergeTier(
-      Snapshot snapshot, Table table, IntConsumer dueCountListener, Runnable claimListener) {
-    Predicate<FileEntry> isAvailable = claims.createAvailabilityFilter(table);
-    return runStep(
-        snapshot,
-        table,
-        () -> {
-          Optional<TierPlanner> planner = createTierPlanner(snapshot, table);
-          List<TierGroup> groups = planner.map(TierPlanner::listDueGroups).orElse(List.of());
-          dueCountListener.accept(groups.stream().mapToInt(group -> group.members().size()).sum());
-          return groups.stream()
-              .filter(group -> group.listEntries().stream().allMatch(isAvailable))
-              .findFirst()
-              .map(group -> planner.orElseThrow().createPlan(group));
-        },
-        claimListener);
-  }
-
-  private Optional<TierPlanner> createTierPlanner(Snapshot snapshot, Table table) {
-    return TierPlanner.listMergedBytes(table).isEmpty()
-        ? Optional.empty()
-        : runner
-            .sortOrders()
-            .findTierOrder(snapshot, table)
-            .map(order -> new TierPlanner(table, weights, order));
+  /** Returns the steps that merge the sealed files of unkeyed tables. */
+  public TierMerger getTierMerger() {
+    return tierMerger;
   }
 
   private boolean runStep(

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.LayoutSummary;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -46,7 +47,16 @@ final class HistoryLevels {
   /** Returns the number of tier merges that lead to {@code level}. */
   static int getTier(int level) {
     int rank = (level - 1) / SERIES_COUNT;
-    return isSameSeries(level, SEALED) ? rank : Math.max(0, rank - 1);
+    return isDense(level) ? rank : Math.max(0, rank - 1);
+  }
+
+  static boolean isDense(int level) {
+    return isSameSeries(level, SEALED);
+  }
+
+  static boolean hasOutliers(LayoutSummary layout) {
+    return IntStream.rangeClosed(1, layout.levelBytes().length())
+        .anyMatch(level -> !isDense(level) && layout.getLevelBytes(level) > 0);
   }
 
   static boolean isSameSeries(int level, int otherLevel) {

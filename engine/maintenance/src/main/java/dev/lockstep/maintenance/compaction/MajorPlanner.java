@@ -54,6 +54,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   Optional<CompactionPlan> findPlan(long agedVersion, Instant now) {
     PendingDeletes deletes = new PendingDeletes(table);
     VectorPlanner vectors = new VectorPlanner(table, weights, deletes);
+    ExpiringFiles expiring = new ExpiringFiles(table.getSchema(), now);
     List<FileEntry> agedFiles = List.of();
     List<FileEntry> urgentFiles = List.of();
     Function<PendingDeletes.Delete, List<FileEntry>> mergedFileFinder =
@@ -72,6 +73,10 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
           affected.stream().filter(file -> deletes.removesWholeFile(delete, file)).toList();
       if (!emptied.isEmpty()) {
         return Optional.of(new CompactionPlan(table, emptied, Output.NONE, /* level= */ 0));
+      }
+      if (!deletes.isCrowded()) {
+        affected =
+            affected.stream().filter(file -> !expiring.canDeferDelete(delete, file)).toList();
       }
       vectors.addAffectedFiles(affected);
       if (agedFiles.isEmpty()

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  */
 record OutlierFiles(Table table, FileWeights weights, Predicate<FileEntry> isAvailable) {
 
-  /** A merge of two small files would cost a step for each seal. */
-  private static final int MIN_INPUT_COUNT = 4;
+  /** A merge of two would cost a step for each seal, and each more costs most reports a file. */
+  private static final int MIN_INPUT_COUNT = 3;
 
   /** Returns how many of {@code files} hold outliers. A keyed table has other levels. */
   static long countFiles(Table table, List<DataFile> files) {

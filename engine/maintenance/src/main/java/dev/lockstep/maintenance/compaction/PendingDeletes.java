@@ -99,6 +99,11 @@ final class PendingDeletes {
     return isUrgent;
   }
 
+  /** Returns whether further deletes would soon make all of them urgent. */
+  boolean isCrowded() {
+    return isUrgent || deletes.size() >= URGENT_DELETE_COUNT / 4;
+  }
+
   boolean isTruncated() {
     return deletes.size() == MAX_DELETE_COUNT;
   }

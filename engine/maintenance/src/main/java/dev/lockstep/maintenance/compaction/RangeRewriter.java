@@ -128,7 +128,7 @@ final class RangeRewriter {
         () -> {
           List<DataFile> files = new ArrayList<>();
           try (InternalSession session = sessions.get();
-              SliceReader reader = new SliceReader(session, range.slices())) {
+              SliceReader reader = new SliceReader(session, range)) {
             while (reader.hasRows()) {
               files.add(
                   stager
@@ -165,13 +165,15 @@ final class RangeRewriter {
   private final class SliceReader implements AutoCloseable {
     private final InternalSession session;
     private final Iterator<RowRange.Slice> slices;
+    private final List<FileEntry> entries;
     private @Nullable BatchSource source;
     private @Nullable Batch nextBatch;
     private double rowShare;
 
-    SliceReader(InternalSession session, List<RowRange.Slice> slices) {
+    SliceReader(InternalSession session, RowRange range) {
       this.session = session;
-      this.slices = slices.iterator();
+      this.slices = range.slices().iterator();
+      this.entries = range.inputs().isEmpty() ? inputs : range.inputs();
     }
 
     boolean hasRows() {
@@ -179,7 +181,7 @@ final class RangeRewriter {
         close();
         RowRange.Slice slice = slices.next();
         rowShare = Math.min(slice.rowShare(), getMaxSliceShare());
-        source = session.openLiveRows(table, schema.columns(), inputs, slice.filter());
+        source = session.openLiveRows(table, schema.columns(), entries, slice.filter());
         nextBatch = source.readBatch();
       }
       return nextBatch != null;

@@ -41,9 +41,13 @@ final class RewritePools {
   }
 
   /** Returns a pool whose steps take scratch disk, and so do not multiply while they wait. */
-  static Executor createFixedPool(String namePrefix, int maxThreadCount) {
-    return createPool(
-        namePrefix, countByHeap(HEAP_BYTES_PER_STEP, maxThreadCount), /* waitingThreadCount= */ 0);
+  static Executor createFixedPool(String namePrefix, int threadCount) {
+    return createPool(namePrefix, threadCount, /* waitingThreadCount= */ 0);
+  }
+
+  /** Returns how many of {@code threadCount} large rewrites the heap can run; at least one. */
+  static int limitStepThreads(int threadCount) {
+    return countByHeap(HEAP_BYTES_PER_STEP, Math.max(1, threadCount));
   }
 
   private static int countByHeap(long bytesPerThread, int maxCount) {

@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.table.FileEntry;
 import java.util.List;
 
 /**
@@ -8,8 +9,13 @@ import java.util.List;
  *
  * @param slices disjoint, and in the order of the file
  * @param level the {@link DataFile#level} of the file
+ * @param inputs the inputs that the slices select from, or empty for all
  */
-record RowRange(List<Slice> slices, int level) {
+record RowRange(List<Slice> slices, int level, List<FileEntry> inputs) {
+  RowRange(List<Slice> slices, int level) {
+    this(slices, level, List.of());
+  }
+
   /**
    * The rows that are sorted in memory at once.
    *

@@ -8,6 +8,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.Ttl;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Vector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,6 +83,13 @@ final class RowTimes {
     return ttl != null
         ? schema.findColumn(ttl.columnId())
         : OutputRanges.listRangeColumns(schema).stream().filter(OutputRanges::isTime).findFirst();
+  }
+
+  /** Returns {@code duration} in the unit of the values of {@code column}. */
+  static long toColumnUnits(Duration duration, Column column) {
+    return column.type().kind() == TypeKind.DATE
+        ? duration.toDays()
+        : TimeUnit.MICROSECONDS.convert(duration);
   }
 
   Column getColumn() {

@@ -116,7 +116,7 @@ final class TableRewriter {
       int minLevel =
           file.location().length() < weights.getSealWeight() ? Math.min(1, file.level()) : 1;
       boolean hasOutliers =
-          !schema.hasPrimaryKey() && HistoryLevels.isUnsealedOutliers(file.level());
+          !schema.hasPrimaryKey() && file.level() > 0 && !HistoryLevels.isDense(file.level());
       int level = hasOutliers ? file.level() : Math.max(minLevel, merge.level());
       outputs.add(new EntryContent.Rows(file.withImportIds(importIds).withLevel(level)));
     }
@@ -164,7 +164,7 @@ final class TableRewriter {
             table, schema, merge.inputs(), sortColumns, weights, memory, taskSessions, stager);
     Column keyColumn = sortColumns.getFirst();
     if (sortColumns.stream().skip(1).allMatch(OutputRanges::isTime)) {
-      NestedKeys.findColumn(session, table, merge.inputs().getLast(), keyColumn)
+      NestedKeys.findColumn(session, table, merge.inputs().getFirst(), keyColumn)
           .ifPresent(column -> rewriter.setPageOrder(List.of(keyColumn, column)));
     }
     TierRanges ranges = new TierRanges(session, table, merge, keyColumn, weights);

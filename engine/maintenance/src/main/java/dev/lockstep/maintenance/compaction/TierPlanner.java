@@ -7,7 +7,6 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Ttl;
-import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
@@ -20,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -117,7 +115,12 @@ final class TierPlanner {
         table,
         List.of(
             new CompactionPlan.Merge(
-                List.copyOf(group.listEntries()),
+                Stream.concat(
+                        group.listEntries().stream(),
+                        JoinedOutliers.listFiles(
+                            table, weights, group, keyColumn, this::isMergeable)
+                            .stream())
+                    .toList(),
                 CompactionPlan.Output.KEY_RANGES,
                 isFinal ? HistoryLevels.getLastLevel(level) : level,
                 sortColumns)));
@@ -233,9 +236,7 @@ final class TierPlanner {
     if (HistoryLevels.getTier(level) >= MIN_TIER_THAT_EXPIRES_WHOLE) {
       span = Comparators.min(span, MajorPlanner.MAX_PURGE_DELAY.minusDays(1));
     }
-    return timeColumn.orElseThrow().type().kind() == TypeKind.DATE
-        ? span.toDays()
-        : TimeUnit.MICROSECONDS.convert(span);
+    return RowTimes.toColumnUnits(span, timeColumn.orElseThrow());
   }
 
   /** Such a gap follows a backfill, and a merge across it would overlap the partitions in it. */

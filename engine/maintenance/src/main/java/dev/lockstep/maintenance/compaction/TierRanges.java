@@ -4,6 +4,8 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.scan.vector.Batch;
@@ -31,6 +33,8 @@ final class TierRanges {
   private static final double MAX_CELL_SHARE = 0.75;
 
   private final Column keyColumn;
+  private final JoinedOutliers joined;
+  private final long inputRowCount;
   private final int level;
   private final long stride;
   private final double rowShareOfSample;
@@ -46,7 +50,8 @@ final class TierRanges {
       CompactionPlan.Merge merge,
       Column keyColumn,
       FileWeights weights) {
-    long inputRowCount = FileWeights.sumRowCounts(merge.inputs());
+    this.joined = JoinedOutliers.ofInputs(merge.inputs(), table.getSchema(), keyColumn);
+    this.inputRowCount = FileWeights.sumRowCounts(merge.inputs());
     this.keyColumn = keyColumn;
     this.level = merge.level();
     this.stride = Math.max(1, inputRowCount / SAMPLE_SIZE);
@@ -95,6 +100,17 @@ final class TierRanges {
 
   /** Returns ranges of which each row is in exactly one. */
   List<RowRange> listRanges(double maxSliceShare) {
+    if (!joined.files().isEmpty()) {
+      List<RowRange> ranges = listKeyRanges(joined.createInsideFilter(), maxSliceShare);
+      for (FileEntry entry : joined.files()) {
+        DataFile file = FileWeights.getFile(entry);
+        RowRange.Slice slice =
+            new RowRange.Slice(
+                joined.createOutsideFilter(), (double) file.rowCount() / inputRowCount);
+        ranges.add(new RowRange(List.of(slice), file.level(), List.of(entry)));
+      }
+      return ranges;
+    }
     List<RowTimes.Part> parts = times == null ? List.of() : times.divideRows();
     if (times == null || parts.size() == 1) {
       return listKeyRanges(Filter.all(), maxSliceShare);

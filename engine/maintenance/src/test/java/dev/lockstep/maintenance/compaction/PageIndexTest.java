@@ -51,6 +51,10 @@ class PageIndexTest {
   @BeforeEach
   void startWarehouse(@TempDir Path directory) {
     warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 16 << 20);
+    startEngine(directory);
+  }
+
+  private void startEngine(Path directory) {
     store = new CountingObjectStore(warehouse.objects);
     engine =
         new DuckDbQueryEngine(
@@ -73,6 +77,8 @@ class PageIndexTest {
     assertThat(measureColdBytes(sql + "tenant = 30")).isLessThan(wholeChunkBytes / 3);
     assertThat(measureColdBytes("SELECT noise, label FROM fleet.events WHERE tenant = 30"))
         .isLessThan(wholeChunkBytes / 3);
+    // The footer with the page index, the chunk of the tenant, and a range of each other column.
+    assertThat(store.getRequestCount()).isLessThanOrEqualTo(4);
     store.resetCounts();
     assertThat(runQuery(sql + "tenant = 30")).hasSize(1);
     assertThat(store.getRequestCount()).isZero();
@@ -123,6 +129,44 @@ class PageIndexTest {
     TableSchema widened = current.getSchema().evolve(columns, List.of(2));
     warehouse.commit(_ -> List.of(new Change.AlterTable(TableTarget.of(current), widened)));
     assertRowsOfTenants();
+  }
+
+  @Test
+  void skipsMostPagesOfLargeTenantForOneVehicle(@TempDir Path directory) {
+    warehouse.close();
+    engine.close();
+    warehouse = new MaintainedWarehouse(directory, /* maxOutputBytes= */ 2 << 20);
+    startEngine(directory);
+    ColumnType type = ColumnType.of(TypeKind.BIGINT);
+    List<Column> columns =
+        List.of(
+            new Column(1, "tenant", type, false),
+            new Column(2, "noise", type, false),
+            new Column(3, "vehicle", type, false));
+    table = warehouse.createTable("events", TableSchema.create(columns, List.of(), List.of(1)));
+    Random random = new Random(1);
+    for (int batch = 0; batch < 5; batch++) {
+      List<List<Object>> rows = new ArrayList<>();
+      for (int index = 0; index < 130_000; index++) {
+        long tenant = random.nextInt(8);
+        rows.add(List.of(tenant, random.nextLong(), 100 * tenant + random.nextInt(100)));
+      }
+      expectedRows.addAll(rows);
+      warehouse.writeRows(table, rows);
+      warehouse.compactFully();
+    }
+    String sql = "SELECT max(noise) FROM fleet.events WHERE tenant = 2";
+    long expectedNoise =
+        expectedRows.stream()
+            .filter(row -> row.get(2).equals(250L))
+            .mapToLong(row -> (Long) row.get(1))
+            .max()
+            .orElseThrow();
+
+    assertThat(warehouse.metrics.tierMergeCount.sum()).isOne();
+    assertThat(measureColdBytes(sql + " AND vehicle = 250"))
+        .isLessThan(2 * measureColdBytes(sql) / 3);
+    assertThat(runQuery(sql + " AND vehicle = 250")).containsExactly(List.of(expectedNoise));
   }
 
   private void assertRowsOfTenants() {
