@@ -61,9 +61,14 @@ final class UniformBatchSource implements BatchSource {
       }
       int start = inputRowIndex;
       int maxEnd = Math.min(source.rowCount(), start + maxRowCount - rowCount);
-      int end = start;
-      for (; end < maxEnd && byteCount < MAX_BATCH_BYTES; end++) {
-        byteCount += measureText(source, end);
+      long textBytes = measureText(source, start, maxEnd);
+      int end = maxEnd;
+      if (byteCount + textBytes < MAX_BATCH_BYTES) {
+        byteCount += textBytes;
+      } else {
+        for (end = start; end < maxEnd && byteCount < MAX_BATCH_BYTES; end++) {
+          byteCount += measureText(source, end, end + 1);
+        }
       }
       for (int index = 0; index < vectors.size(); index++) {
         vectors.get(index).appendRange(source.getVector(index), start, end - start);
@@ -88,11 +93,11 @@ final class UniformBatchSource implements BatchSource {
   }
 
   /** A decimal is not measured, because its layout in {@code source} depends on other rows. */
-  private long measureText(Batch source, int rowIndex) {
+  private long measureText(Batch source, int start, int end) {
     long byteCount = 0;
     for (int index = 0; index < layouts.size(); index++) {
       if (layouts.get(index) == Layout.OBJECTS) {
-        byteCount += Batches.estimateBytes(source.getVector(index), rowIndex, rowIndex + 1);
+        byteCount += Batches.estimateBytes(source.getVector(index), start, end);
       }
     }
     return byteCount;

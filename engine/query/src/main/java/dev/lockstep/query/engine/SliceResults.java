@@ -25,11 +25,14 @@ final class SliceResults {
   /** Marks a slice whose groups are too many to gain anything. */
   private static final byte[] TOO_LARGE = new byte[0];
 
-  /** Merging a byte of groups takes about as long as aggregating this many rows. */
+  /** A result is kept if it has at most one byte for this many rows of a fragment. */
   private static final int ROWS_PER_RESULT_BYTE = 4;
 
+  /** Cached results take at most this part of the statement's memory, since they are decoded. */
+  private static final int MEMORY_BYTES_PER_RESULT_BYTE = 32;
+
   /** Even of a tiny slice, a result of this size is kept. */
-  private static final int MIN_RESULT_BYTES = 1 << 10;
+  private static final int MIN_RESULT_BYTES = 4 << 10;
 
   /** A file with less than this part of a fragment's rows is soon compacted. */
   private static final int SMALL_FILES_PER_FRAGMENT = 8;
@@ -51,15 +54,15 @@ final class SliceResults {
     this.stage = stage;
   }
 
-  /** Returns the concatenated results of disjoint parts of {@code files}. */
-  byte[] computeResult(FragmentRows.Files files, long maxResultBytes) {
+  /** Returns the encoded result, in which a group may occur several times. */
+  byte[] computeResult(FragmentRows.Files files) {
     Map<FileSlice, Object> keys = files.reusesResults() ? createKeys(files.slices()) : Map.of();
+    long maxBytes = context.getMemoryLimitBytes() / MEMORY_BYTES_PER_RESULT_BYTE;
     ByteArrayOutputStream results = new ByteArrayOutputStream();
     List<FileSlice> remaining = new ArrayList<>();
     for (FileSlice slice : files.slices()) {
       Object key = keys.get(slice);
-      byte[] result =
-          key == null || results.size() > maxResultBytes / 2 ? null : findResult(slice, key);
+      byte[] result = key == null || results.size() > maxBytes ? null : findResult(slice, key);
       if (result == null) {
         remaining.add(slice);
       } else {
@@ -69,7 +72,10 @@ final class SliceResults {
     if (!remaining.isEmpty()) {
       results.writeBytes(scanSlices(remaining));
     }
-    return results.toByteArray();
+    // Otherwise the coordinator would merge the groups of every slice of every node.
+    return remaining.size() < files.slices().size() && files.slices().size() > 1
+        ? stage.combineResults(context, results.toByteArray())
+        : results.toByteArray();
   }
 
   private Map<FileSlice, Object> createKeys(List<FileSlice> slices) {
@@ -100,7 +106,7 @@ final class SliceResults {
       return cached;
     }
     byte[] result = scanSlices(List.of(slice));
-    long maxBytes = Math.max(MIN_RESULT_BYTES, rowsPerFragment / 2 / ROWS_PER_RESULT_BYTE);
+    long maxBytes = Math.max(MIN_RESULT_BYTES, rowsPerFragment / ROWS_PER_RESULT_BYTE);
     scans.cacheResult(key, result.length <= maxBytes ? result : TOO_LARGE);
     return result;
   }

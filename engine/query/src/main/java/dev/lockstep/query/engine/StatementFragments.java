@@ -160,7 +160,7 @@ final class StatementFragments implements FragmentRunner {
       case FragmentRows.Files files ->
           new SliceResults(
                   components, runContext, statement.sources().get(task.tableIndex()), stage)
-              .computeResult(files, task.maxResultBytes());
+              .computeResult(files);
     };
   }
 

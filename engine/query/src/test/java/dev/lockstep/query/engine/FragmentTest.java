@@ -239,6 +239,15 @@ final class FragmentTest extends EngineTestBase {
     long reuseCount = metrics.getReuseCount();
     assertThat(reuseCount).isPositive();
 
+    // Each node first merges these groups of its slices.
+    for (int run = 0; run < 3; run++) {
+      assertSameRows(
+          createCluster(createContext()),
+          "SELECT id % 70, avg(id), arg_min(tenant, -id), count(*) FROM f.large GROUP BY 1 ORDER BY 1");
+    }
+    assertThat(metrics.getReuseCount()).isEqualTo(2 * reuseCount);
+    reuseCount = metrics.getReuseCount();
+
     assertSameRows(createCluster(createContext()), sql.formatted(4, -1));
     assertSameRows(createCluster(createContext()), sql.formatted(3, 50));
     assertSameRows(createCluster(createTenant("1")), createTenant("1"), sql.formatted(3, -1));

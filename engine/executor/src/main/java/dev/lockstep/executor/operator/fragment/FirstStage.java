@@ -7,6 +7,7 @@ import dev.lockstep.executor.operator.MemoryScope;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.operator.ScanPlan;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.Scan;
@@ -56,6 +57,28 @@ public final class FirstStage {
                 memory,
                 new FragmentInputs.Rows(task.tableIndex(), keyRange, scanner))) {
       return FragmentCodec.encodeRows(execution, task.maxResultBytes());
+    }
+  }
+
+  /** Merges the equal groups of concatenated {@code results} of an aggregation. */
+  public byte[] combineResults(ExecutionContext context, byte[] results) {
+    // The states of an aggregation's own first stage are its results.
+    SplitPlan split = SplitPlan.splitNode(plan).orElse(null);
+    if (split == null || !split.partial().equals(plan)) {
+      return results;
+    }
+    try (MemoryScope memory = new MemoryScope(context)) {
+      RowBuffer rows = new RowBuffer(memory);
+      FragmentCodec.decodeRows(results, plan.listTypes(), rows);
+      try (PlanExecution execution =
+          PlanExecution.openFragment(
+              split.merge(),
+              tables,
+              parameters,
+              memory,
+              new FragmentInputs.Results(rows.getRows()))) {
+        return FragmentCodec.encodeRows(execution, task.maxResultBytes());
+      }
     }
   }
 

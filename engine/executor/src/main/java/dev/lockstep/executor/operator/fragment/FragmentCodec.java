@@ -11,6 +11,7 @@ import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.rows.RowBuffer;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -44,9 +45,7 @@ final class FragmentCodec {
       for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
         output.writeUInt32NoTag(batch.rowCount());
         for (Vector vector : batch.vectors()) {
-          for (int row = 0; row < batch.rowCount(); row++) {
-            writeValue(output, vector.getValue(row));
-          }
+          writeVector(output, vector, batch.rowCount());
         }
         output.flush();
         checkSupported(bytes.size() <= maxBytes, UnsupportedPlanException.LARGE_RESULT);
@@ -67,15 +66,46 @@ final class FragmentCodec {
         for (ValueType type : types) {
           Vector vector = new Vector(type.getLayout());
           vector.resize(rowCount);
-          for (int row = 0; row < rowCount; row++) {
-            vector.setValue(row, readValue(input));
-          }
+          readVector(input, vector);
           vectors.add(vector);
         }
         rows.appendBatch(new Batch(vectors, rowCount));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Most keys and states are integers without NULLs, which need no tag and no object each. */
+  private static void writeVector(CodedOutputStream output, Vector vector, int rowCount)
+      throws IOException {
+    boolean hasOnlyLongs = vector.getLayout() == Layout.LONGS;
+    for (int row = 0; hasOnlyLongs && vector.mayHaveNulls() && row < rowCount; row++) {
+      hasOnlyLongs = !vector.isNull(row);
+    }
+    output.writeBoolNoTag(hasOnlyLongs);
+    if (hasOnlyLongs) {
+      long[] values = vector.getLongs();
+      for (int row = 0; row < rowCount; row++) {
+        output.writeSInt64NoTag(values[row]);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        writeValue(output, vector.getValue(row));
+      }
+    }
+  }
+
+  private static void readVector(CodedInputStream input, Vector vector) throws IOException {
+    if (input.readBool()) {
+      long[] values = vector.getLongs();
+      for (int row = 0; row < vector.getSize(); row++) {
+        values[row] = input.readSInt64();
+      }
+    } else {
+      for (int row = 0; row < vector.getSize(); row++) {
+        vector.setValue(row, readValue(input));
+      }
     }
   }
 

@@ -22,7 +22,9 @@ record SplitPlan(List<PlanNode.TableScan> divisibleScans, PlanNode partial, Plan
 
   /** Returns the stages of an aggregation, of top rows, or of the right input of a semi join. */
   static Optional<SplitPlan> splitNode(PlanNode node) {
-    return SPLITS.asMap().computeIfAbsent(node, SplitPlan::createStages);
+    Optional<SplitPlan> cached =
+        SPLITS.getIfPresent(node); // Unlike the next call, it takes no lock.
+    return cached != null ? cached : SPLITS.asMap().computeIfAbsent(node, SplitPlan::createStages);
   }
 
   private static Optional<SplitPlan> createStages(PlanNode node) {
