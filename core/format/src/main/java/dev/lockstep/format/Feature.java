@@ -27,7 +27,10 @@ public enum Feature {
   VIEW_SIGNATURES(6),
 
   /** Data files have deletion vectors. */
-  DELETION_VECTORS(7);
+  DELETION_VECTORS(7),
+
+  /** Tables share the file index of another, and the head holds its version. */
+  SHARED_INDEXES(8);
 
   private final int bitIndex;
 

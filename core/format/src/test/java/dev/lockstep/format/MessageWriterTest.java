@@ -35,7 +35,14 @@ class MessageWriterTest {
       recent.addAll(areAddedRecent ? added : List.of());
       var manifest =
           new TableManifest(
-              generateNumber(), generateRef(), index, groups, recent, generateNumber(), change);
+              generateNumber(),
+              generateRef(),
+              index,
+              groups,
+              recent,
+              generateNumber(),
+              change,
+              null);
 
       ByteString expected =
           TableProtos.TableManifest.newBuilder()

@@ -415,6 +415,7 @@ public final class Stager {
                 .setDecodedBytes(encoder.getDecodedBytes())
                 .setNullCount(encoder.getNullCount())
                 .setPageIndexBytes(encoder.getPageIndexBytes())
+                .setKeyIndex(encoder.findKeyIndex().orElse(null))
                 .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE)
                 .build();
     return WideBounds.omitRareBounds(schema, file);

@@ -13,6 +13,7 @@ public final class MaintenanceMetrics {
   public final LongAdder sealStepCount = new LongAdder();
   public final LongAdder tierMergeCount = new LongAdder();
   public final LongAdder outlierFileCount = new LongAdder();
+  public final LongAdder adoptionCount = new LongAdder();
   public final LongAdder checkpointCount = new LongAdder();
   public final LongAdder deletedObjectCount = new LongAdder();
   public final LongAdder deletedOrphanCount = new LongAdder();

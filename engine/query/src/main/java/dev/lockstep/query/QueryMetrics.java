@@ -13,6 +13,8 @@ public record QueryMetrics(
     long shardScanCount,
     long residentLoadCount,
     long pageSelectionCount,
+    long keyIndexLookupCount,
+    long recentKeyLookupCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,

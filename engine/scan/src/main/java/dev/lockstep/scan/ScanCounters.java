@@ -36,6 +36,10 @@ public final class ScanCounters {
     REPLACED_FILES,
     /** Row groups of which a lookup fetched only some pages. */
     PAGE_SELECTIONS,
+    /** Files whose row groups a stored key index selected. */
+    KEY_INDEX_LOOKUPS,
+    /** Segments whose replaced rows the shared index of recent keys found. */
+    RECENT_KEY_LOOKUPS,
     /** How often the resident rows of a table were loaded from its files. */
     RESIDENT_LOADS
   }

@@ -53,6 +53,32 @@ class CloneTest extends WarehouseTestBase {
   }
 
   @Test
+  void sharesAFileIndexWithItsConditionalRowsAndDeletes() {
+    for (int id = 10; id < 110; id++) {
+      warehouse.commit(
+          BaseVersion.LATEST,
+          TestWarehouse.createUpsert(
+              "fleet.trips", "{'id':%d,'n':7},{'id':2,'n':1}".formatted(id)));
+    }
+    long version = warehouse.execute("DELETE FROM fleet.trips WHERE id > 10 AND n = 7");
+    warehouse.execute("ALTER TABLE fleet.trips ADD COLUMN note VARCHAR", "DELETE FROM fleet.trips");
+
+    warehouse.execute(
+        "CREATE TABLE fleet.old CLONE fleet.trips AT VERSION " + version,
+        "UPDATE fleet.old SET n = 8 WHERE id = 10");
+
+    assertThat(
+            warehouse
+                .getSnapshot(warehouse.getLatestVersion())
+                .getTable(TableName.parse("fleet.old"))
+                .getManifest()
+                .sharedEntries())
+        .isNotNull();
+    assertThat(readTable("fleet.old")).containsExactlyInAnyOrder("1|5", "2|6", "10|8");
+    assertThat(readTable("fleet.trips")).isEmpty();
+  }
+
+  @Test
   void conflictsWithIngestOnlyIfItAlsoChangesTheSource() {
     BaseVersion oldBase = BaseVersion.of(firstVersion);
     Operation clone = Operation.Sql.of("CREATE TABLE fleet.copy CLONE fleet.trips");

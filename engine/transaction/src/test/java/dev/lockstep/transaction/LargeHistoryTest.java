@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -165,16 +166,15 @@ class LargeHistoryTest extends WarehouseTestBase {
   @Test
   void refusesTheCloneThatPassesTheMetadataLimitBeforeItRunsLaterStatements() {
     String clone = "CREATE TABLE fleet.copy%d CLONE fleet.vehicles";
+    // Each clone copies only the few deletes that have not reached the file index.
+    String[] statements =
+        Stream.concat(
+                IntStream.rangeClosed(1, 3 * DELETE_COUNT).mapToObj(clone::formatted),
+                Stream.of("DROP TABLE fleet.absent"))
+            .toArray(String[]::new);
 
     warehouse
-        .assertRefused(
-            ErrorCode.LIMIT_EXCEEDED,
-            () ->
-                warehouse.execute(
-                    clone.formatted(1),
-                    clone.formatted(2),
-                    clone.formatted(3),
-                    "DROP TABLE fleet.absent"))
+        .assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> warehouse.execute(statements))
         .contains("copy fewer tables at once");
 
     warehouse.execute(clone.formatted(1));

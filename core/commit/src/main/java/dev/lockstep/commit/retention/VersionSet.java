@@ -5,11 +5,14 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.ledger.SourceHold;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** An immutable set of versions, held as closed-open ranges. */
@@ -79,6 +82,19 @@ public record VersionSet(ImmutableRangeSet<Long> ranges) {
    */
   public boolean containsAnyBetween(long start, long end) {
     return ranges.intersects(Range.closedOpen(start, end));
+  }
+
+  /** Returns a test for the records of a ledger with {@code holds} that these versions may need. */
+  public Predicate<ObjectRecord> createObjectFilter(List<SourceHold> holds) {
+    List<SourceHold> neededHolds = holds.stream().filter(this::needsHold).toList();
+    return object ->
+        !object.isDropped()
+            || containsAnyBetween(object.firstVersion(), object.droppedVersion())
+            || neededHolds.stream().anyMatch(hold -> hold.holdsObject(object));
+  }
+
+  public boolean needsHold(SourceHold hold) {
+    return containsAnyBetween(hold.firstVersion(), hold.getEndVersion());
   }
 
   public long getFirst() {

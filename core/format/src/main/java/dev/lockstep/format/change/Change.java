@@ -10,6 +10,7 @@ import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.pack.EvacuationPlan;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
@@ -17,6 +18,8 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.SharedIndex;
+import dev.lockstep.format.table.Table;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +59,11 @@ public sealed interface Change {
       case WriteRows write -> new WriteRows(write.target(), contents, write.keyHashes());
       case Compact compact ->
           new Compact(compact.target(), compact.snapshotVersion(), compact.removed(), contents);
-      case RestoreEntries(TableTarget target, List<FileEntry> entries) ->
+      case RestoreEntries(TableTarget target, List<FileEntry> entries, var index) ->
           new RestoreEntries(
               target,
-              Streams.zip(entries.stream(), contents.stream(), FileEntry::withContent).toList());
+              Streams.zip(entries.stream(), contents.stream(), FileEntry::withContent).toList(),
+              index);
       case WithoutEntries _ -> this;
     };
   }
@@ -186,12 +190,41 @@ public sealed interface Change {
     }
   }
 
-  /** Fills a table that this commit created with the entries of a table at a retained version. */
-  record RestoreEntries(TableTarget target, List<FileEntry> entries) implements OnTable {
+  /**
+   * Fills a table that this commit created with the entries of a table at a retained version:
+   * {@code entries} and those of {@code index}.
+   */
+  record RestoreEntries(TableTarget target, List<FileEntry> entries, @Nullable SharedIndex index)
+      implements OnTable {
     public RestoreEntries {
       entries = List.copyOf(entries);
     }
+
+    public RestoreEntries(TableTarget target, List<FileEntry> entries) {
+      this(target, entries, null);
+    }
+
+    /**
+     * Shares the index of {@code source}, which is a table of {@code sourceVersion}, if it has one.
+     */
+    public static RestoreEntries shareIndex(TableTarget target, Table source, long sourceVersion) {
+      List<FileEntry> entries = source.readUnindexedEntries();
+      NodeRef root = source.getManifest().index();
+      long backlog = source.getBacklog() - entries.stream().filter(FileEntry::isBacklog).count();
+      return new RestoreEntries(
+          target, entries, root == null ? null : new SharedIndex(root, sourceVersion, backlog));
+    }
+
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      return OnTable.super
+          .getRequiredFeatures()
+          .plus(index == null ? FeatureSet.NONE : FeatureSet.of(Feature.SHARED_INDEXES));
+    }
   }
+
+  /** One bounded step of making the entries of a shared index the table's own. */
+  record AdoptEntries(TableTarget target) implements OnTable, Maintenance, WithoutEntries {}
 
   /**
    * Replaces entries with {@code contents}, which have the same effect as of {@code

@@ -9,6 +9,7 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.pack.CompactRefs;
 import dev.lockstep.format.pack.EvacuationPlan;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.TableName;
@@ -16,6 +17,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.SharedIndex;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -72,11 +74,8 @@ final class ChangeCodec {
           write.setKeyHashes(keyHashes.toBytes());
         }
       }
-      case Change.RestoreEntries(var target, var entries) ->
-          proto
-              .getRestoreEntriesBuilder()
-              .setTarget(target.toProto())
-              .addAllEntries(Lists.transform(entries, FileEntry::toProto));
+      case Change.RestoreEntries restore -> proto.setRestoreEntries(encodeRestore(restore));
+      case Change.AdoptEntries(var target) -> proto.setAdoptEntries(target.toProto());
       case Change.Compact compact -> proto.setCompact(encodeCompact(compact));
       case Change.Checkpoint(long packsBefore, long checkpointsBefore) ->
           proto
@@ -162,12 +161,8 @@ final class ChangeCodec {
               proto.getCopyPolicies().getSuccessorId(),
               TableSchema.fromProto(proto.getCopyPolicies().getSuccessorSchema()));
       case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows());
-      case RESTORE_ENTRIES -> {
-        var restore = proto.getRestoreEntries();
-        yield new Change.RestoreEntries(
-            TableTarget.fromProto(restore.getTarget()),
-            Lists.transform(restore.getEntriesList(), FileEntry::fromProto));
-      }
+      case RESTORE_ENTRIES -> decodeRestore(proto.getRestoreEntries());
+      case ADOPT_ENTRIES -> new Change.AdoptEntries(TableTarget.fromProto(proto.getAdoptEntries()));
       case COMPACT -> decodeCompact(proto.getCompact());
       case CHECKPOINT ->
           new Change.Checkpoint(
@@ -250,5 +245,30 @@ final class ChangeCodec {
             ImmutableSortedSet.copyOf(proto.getCheckpointSequencesList()),
             ImmutableSet.copyOf(CompactRefs.decodeRefs(proto.getAncestors()))),
         Lists.transform(proto.getUnusedCheckpointsList(), ObjectRecord::fromProto));
+  }
+
+  private static ChangeProtos.Change.RestoreEntries encodeRestore(Change.RestoreEntries restore) {
+    var proto =
+        ChangeProtos.Change.RestoreEntries.newBuilder()
+            .setTarget(restore.target().toProto())
+            .addAllEntries(Lists.transform(restore.entries(), FileEntry::toProto));
+    SharedIndex index = restore.index();
+    if (index != null) {
+      proto
+          .addAllIndex(NodeRef.encode(index.root()))
+          .setSourceVersion(index.sourceVersion())
+          .setIndexBacklog(index.backlog());
+    }
+    return proto.build();
+  }
+
+  private static Change decodeRestore(ChangeProtos.Change.RestoreEntries proto) {
+    NodeRef root = NodeRef.decode(proto.getIndexList());
+    return new Change.RestoreEntries(
+        TableTarget.fromProto(proto.getTarget()),
+        Lists.transform(proto.getEntriesList(), FileEntry::fromProto),
+        root == null
+            ? null
+            : new SharedIndex(root, proto.getSourceVersion(), proto.getIndexBacklog()));
   }
 }

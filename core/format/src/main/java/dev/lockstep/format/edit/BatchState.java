@@ -24,7 +24,8 @@ record BatchState(
     NodeRef root,
     @Nullable NodeRef versionIndex,
     @Nullable NodeRef droppedTables,
-    @Nullable NodeRef outcomes) {
+    @Nullable NodeRef outcomes,
+    @Nullable NodeRef sourceHolds) {
   static BatchState of(Head head) {
     return new BatchState(
         head.version(),
@@ -32,7 +33,8 @@ record BatchState(
         head.root(),
         head.versionIndex(),
         head.droppedTables(),
-        head.outcomes());
+        head.outcomes(),
+        head.sourceHolds());
   }
 
   /** Returns the latest version, with {@code newerDatasets} by normalized name. */
@@ -60,11 +62,12 @@ record BatchState(
   }
 
   BatchState withOutcomes(@Nullable NodeRef newOutcomes) {
-    return new BatchState(version, timestampMicros, root, versionIndex, droppedTables, newOutcomes);
+    return new BatchState(
+        version, timestampMicros, root, versionIndex, droppedTables, newOutcomes, sourceHolds);
   }
 
   BatchState withRoot(long newVersion, NodeRef newRoot) {
     return new BatchState(
-        newVersion, timestampMicros, newRoot, versionIndex, droppedTables, outcomes);
+        newVersion, timestampMicros, newRoot, versionIndex, droppedTables, outcomes, sourceHolds);
   }
 }

@@ -25,6 +25,7 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.SharedEntries;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableEditor;
 import dev.lockstep.format.tree.Tree;
@@ -35,7 +36,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one change set on top of a {@link BatchState}. It is discarded if anything throws. */
@@ -61,6 +64,7 @@ final class CommitEditor {
   private @Nullable NodeRef versionIndex;
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
+  private @Nullable NodeRef sourceHolds;
 
   CommitEditor(
       PackWriter pack,
@@ -86,6 +90,7 @@ final class CommitEditor {
     this.versionIndex = base.versionIndex();
     this.droppedTables = base.droppedTables();
     this.outcomes = base.outcomes();
+    this.sourceHolds = base.sourceHolds();
   }
 
   /**
@@ -111,7 +116,17 @@ final class CommitEditor {
     }
     root.writeTables();
     addedReferences = ReferenceChange.listForEntries(root.addedEntries, 1);
-    removedReferences = ReferenceChange.listForEntries(root.removedEntries, -1);
+    removedReferences = listReleases(root.removedEntries, root.removedSharedEntries);
+  }
+
+  /** A shared entry was never counted. Its objects only learn that they were needed until now. */
+  private static List<ReferenceChange> listReleases(
+      List<FileEntry> ownEntries, List<FileEntry> sharedEntries) {
+    List<ReferenceChange> changes = ReferenceChange.listForEntries(ownEntries, -1);
+    return sharedEntries.isEmpty()
+        ? changes
+        : Stream.concat(changes.stream(), ReferenceChange.listForEntries(sharedEntries, 0).stream())
+            .toList();
   }
 
   /** Moves the changes, which must be confined to datasets, onto a later state and its ledger. */
@@ -121,6 +136,7 @@ final class CommitEditor {
     versionIndex = later.versionIndex();
     droppedTables = later.droppedTables();
     outcomes = later.outcomes();
+    sourceHolds = later.sourceHolds();
   }
 
   LedgerEditor getLedger() {
@@ -138,6 +154,10 @@ final class CommitEditor {
       throw new ChangeRefusedException("the version to restore", "has expired");
     }
     releaseReferences(removedReferences);
+    HoldEditor holds = new HoldEditor(writer, versionIndex, version);
+    sourceHolds =
+        holds.endHolds(
+            holds.addHolds(sourceHolds, root.sourceVersionsByTableId), root.adoptedTableIds);
     var dropped = DROPPED_TABLES.createEdits();
     root.droppedTables.forEach(
         (tableId, manifest) ->
@@ -155,7 +175,8 @@ final class CommitEditor {
             List.copyOf(root.changedTables));
     writer.supersede(previous.root());
     NodeRef rootRef = writer.write(RootManifest.CODEC, new RootManifest(commit, datasets));
-    return new BatchState(version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes);
+    return new BatchState(
+        version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes, sourceHolds);
   }
 
   Map<String, Optional<Dataset>> getChangedDatasets() {
@@ -199,6 +220,7 @@ final class CommitEditor {
     ledger.setRelocatedRoot(moveTree(mover, ledger.getRoot()));
     droppedTables = moveTree(mover, droppedTables);
     outcomes = moveTree(mover, outcomes);
+    sourceHolds = moveTree(mover, sourceHolds);
   }
 
   private static @Nullable NodeRef moveTree(UnaryOperator<NodeRef> mover, @Nullable NodeRef ref) {
@@ -234,6 +256,8 @@ final class CommitEditor {
       }
     }
     versionIndex = VersionIndex.TREE.update(writer, versionIndex, edits);
+    sourceHolds =
+        new HoldEditor(writer, versionIndex, version).expireHolds(sourceHolds, expire.objects());
   }
 
   private void releaseDroppedTables() {
@@ -243,10 +267,17 @@ final class CommitEditor {
         DROPPED_TABLES.list(
             writer, droppedTables, ByteString.EMPTY, _ -> true, _ -> true, MAX_STEP_RECORDS / 64)) {
       NodeRef manifest = ((Relation.TableLink) item.getValue()).manifest();
-      List<FileEntry> entries =
-          new Table(writer, new TableName("dropped", "table"), manifest)
-              .listEntries(_ -> true, remainingRecords);
-      releaseReferences(ReferenceChange.listForEntries(entries, -1));
+      Table table = new Table(writer, new TableName("dropped", "table"), manifest);
+      List<FileEntry> entries = table.listEntries(_ -> true, remainingRecords);
+      SharedEntries shared = table.getManifest().sharedEntries();
+      Map<Boolean, List<FileEntry>> entriesByIsShared =
+          entries.stream()
+              .collect(
+                  Collectors.partitioningBy(entry -> shared != null && shared.contains(entry)));
+      releaseReferences(
+          listReleases(
+              requireNonNull(entriesByIsShared.get(false)),
+              requireNonNull(entriesByIsShared.get(true))));
       remainingRecords -= entries.size();
       if (remainingRecords == 0) {
         TableEditor editor = TableEditor.open(writer, version, /* epochSecond= */ 0, manifest);
@@ -255,6 +286,9 @@ final class CommitEditor {
         break;
       }
       edits.put(item.getKey(), Optional.empty());
+      if (shared != null) {
+        root.adoptedTableIds.add(table.getId());
+      }
     }
     droppedTables = DROPPED_TABLES.update(writer, droppedTables, edits);
   }

@@ -121,7 +121,11 @@ public final class HeadEditor {
             .write(RootManifest.CODEC, new RootManifest(commit, null));
     HeadEditor editor =
         new HeadEditor(
-            noNodes, pack, null, new BatchState(0, timestampMicros, root, null, null, null), null);
+            noNodes,
+            pack,
+            null,
+            new BatchState(0, timestampMicros, root, null, null, null, null),
+            null);
     editor.indexVersion();
     return editor.seal();
   }
@@ -450,7 +454,8 @@ public final class HeadEditor {
             ledger.writeTree(writer),
             state.droppedTables(),
             state.outcomes(),
-            conflictIndex);
+            conflictIndex,
+            state.sourceHolds());
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }

@@ -16,6 +16,7 @@ import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Sequences;
+import dev.lockstep.format.table.SharedIndex;
 import dev.lockstep.format.table.TableEditor;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class RootEditor {
+  /** Each takes a path of the ledger, in the serial section. */
+  private static final int ENTRIES_PER_ADOPTION = 512;
+
   // `storedLink` is null for a table that the commit creates or renames.
   private record OpenTable(TableName name, TableEditor editor, @Nullable Relation storedLink) {}
 
@@ -40,6 +44,15 @@ final class RootEditor {
 
   /** Entries that no longer reference their objects. */
   final List<FileEntry> removedEntries = new ArrayList<>();
+
+  /** Like {@link #removedEntries}, for entries that the ledger has never counted. */
+  final List<FileEntry> removedSharedEntries = new ArrayList<>();
+
+  /** For each new table that shares a file index, the version of that index. */
+  final Map<Long, Long> sourceVersionsByTableId = new LinkedHashMap<>();
+
+  /** The tables whose last shared entry this commit has adopted or released. */
+  final Set<Long> adoptedTableIds = new HashSet<>();
 
   /** The last manifests of dropped tables, by table id. */
   final Map<Long, NodeRef> droppedTables = new LinkedHashMap<>();
@@ -117,6 +130,7 @@ final class RootEditor {
               markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));
       case Change.RestoreEntries restore -> restoreEntries(restore);
       case Change.Compact compact -> compact(compact);
+      case Change.AdoptEntries(var target) -> adoptEntries(target);
       case Change.Checkpoint _,
           Change.RetireCheckpoints _,
           Change.Expire _,
@@ -280,8 +294,24 @@ final class RootEditor {
 
   private void restoreEntries(Change.RestoreEntries restore) {
     TableEditor editor = markChanged(open(restore.target()));
+    SharedIndex index = restore.index();
+    if (index != null) {
+      editor.shareIndex(index);
+      sourceVersionsByTableId.put(editor.getTableId(), index.sourceVersion());
+    }
     for (FileEntry entry : restore.entries()) {
       addedEntries.add(editor.addEquivalent(entry, entry.content()));
+    }
+  }
+
+  private void adoptEntries(TableTarget target) {
+    TableEditor editor = open(target).editor;
+    if (!editor.hasSharedEntries()) {
+      throw new ChangeRefusedException(target.name(), "has no shared entries");
+    }
+    addedEntries.addAll(editor.adoptEntries(ENTRIES_PER_ADOPTION));
+    if (!editor.hasSharedEntries()) {
+      adoptedTableIds.add(editor.getTableId());
     }
   }
 
@@ -293,7 +323,8 @@ final class RootEditor {
       throw new ChangeRefusedException(
           compact.target().name(), "was compacted by another compactor");
     }
-    removedEntries.addAll(removed);
+    removed.forEach(
+        entry -> (editor.isShared(entry) ? removedSharedEntries : removedEntries).add(entry));
     FileEntry first = removed.getFirst();
     if (compact.keepsSequence()) {
       for (EntryContent content : compact.contents()) {

@@ -26,6 +26,7 @@ final class HeadCodec implements NodeCodec<Head> {
     refs.put(ChildKind.DROPPED_TABLES, head.droppedTables());
     refs.put(ChildKind.OUTCOMES, head.outcomes());
     refs.put(ChildKind.CONFLICT_INDEX, head.conflictIndex());
+    refs.put(ChildKind.SOURCE_HOLDS, head.sourceHolds());
     var proto =
         RootProtos.Head.newBuilder()
             .setVersion(head.version())
@@ -60,7 +61,8 @@ final class HeadCodec implements NodeCodec<Head> {
         getRequiredChild(refs, ChildKind.LEDGER),
         refs.get(ChildKind.DROPPED_TABLES),
         refs.get(ChildKind.OUTCOMES),
-        refs.get(ChildKind.CONFLICT_INDEX));
+        refs.get(ChildKind.CONFLICT_INDEX),
+        refs.get(ChildKind.SOURCE_HOLDS));
   }
 
   /** Format versions 1 and 2 have flags instead, and any further child is the write summary. */

@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param decodedBytes {@link #BYTES_PER_VALUE} for each value, plus the lengths of all strings and
  *     blobs; 0 if unknown
  * @param level 0 until compaction seals the file. A sealed file is not merged for its size any
- *     more. In a keyed table, higher levels hold newer rows. In others, levels 2 and 3 hold rows
- *     that were far before or after the others of their file, and the higher ones are tiers of
- *     history.
+ *     more. In a keyed table, higher levels hold newer rows, and the last holds runs that are
+ *     sorted by key. In others, levels 2 and 3 hold rows that were far before or after the others
+ *     of their file, and the higher ones are tiers of history.
  * @param importIds a superset of the values of {@link ImportIds#COLUMN} that the file stores
  * @param partials what compaction has aggregated from the file, at most one for each rollup id.
  *     They lack the rows of {@code deletionVector}.
@@ -56,7 +56,8 @@ public record DataFile(
     @Nullable DeletionVector deletionVector,
     long nullCount,
     boolean omitsBounds,
-    int pageIndexBytes) {
+    int pageIndexBytes,
+    @Nullable StoredKeyIndex keyIndex) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -111,7 +112,8 @@ public record DataFile(
         /* deletionVector= */ null,
         /* nullCount= */ 0,
         /* omitsBounds= */ false,
-        /* pageIndexBytes= */ 0);
+        /* pageIndexBytes= */ 0,
+        /* keyIndex= */ null);
   }
 
   public DataFileBuilder toBuilder() {
@@ -250,6 +252,7 @@ public record DataFile(
         .setNullCount(0)
         .setOmitsBounds(false)
         .setPageIndexBytes(0)
+        .setKeyIndex(null)
         .setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE))
         .build();
   }
@@ -290,6 +293,9 @@ public record DataFile(
     if (deletionVector != null) {
       proto.setDeletionVector(deletionVector.toProto());
     }
+    if (keyIndex != null) {
+      proto.setKeyIndex(keyIndex.toProto());
+    }
     return proto.build();
   }
 
@@ -316,6 +322,7 @@ public record DataFile(
         proto.hasDeletionVector() ? DeletionVector.fromProto(proto.getDeletionVector()) : null,
         proto.getNullCount(),
         proto.getOmitsBounds(),
-        proto.getPageIndexBytes());
+        proto.getPageIndexBytes(),
+        proto.hasKeyIndex() ? StoredKeyIndex.fromProto(proto.getKeyIndex()) : null);
   }
 }

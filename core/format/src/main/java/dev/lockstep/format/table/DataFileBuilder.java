@@ -20,6 +20,7 @@ public final class DataFileBuilder {
   private Resolution resolution;
   private @Nullable DeletionVector deletionVector;
   private long nullCount;
+  private @Nullable StoredKeyIndex keyIndex;
   private boolean omitsBounds;
   private int pageIndexBytes;
 
@@ -27,6 +28,7 @@ public final class DataFileBuilder {
     this.nullCount = file.nullCount();
     this.omitsBounds = file.omitsBounds();
     this.pageIndexBytes = file.pageIndexBytes();
+    this.keyIndex = file.keyIndex();
     this.location = file.location();
     this.rowCount = file.rowCount();
     this.schemaId = file.schemaId();
@@ -102,12 +104,18 @@ public final class DataFileBuilder {
     return this;
   }
 
+  public DataFileBuilder setKeyIndex(@Nullable StoredKeyIndex keyIndex) {
+    this.keyIndex = keyIndex;
+    return this;
+  }
+
   public DataFileBuilder setPageIndexBytes(int pageIndexBytes) {
     this.pageIndexBytes = pageIndexBytes;
     return this;
   }
 
   public DataFile build() {
+
     return new DataFile(
         location,
         rowCount,
@@ -124,6 +132,7 @@ public final class DataFileBuilder {
         deletionVector,
         nullCount,
         omitsBounds,
-        pageIndexBytes);
+        pageIndexBytes,
+        keyIndex);
   }
 }

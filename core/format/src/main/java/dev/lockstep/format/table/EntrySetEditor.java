@@ -1,5 +1,7 @@
 package dev.lockstep.format.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeCodec;
@@ -42,7 +44,7 @@ final class EntrySetEditor {
   private static final int MAX_GROUPED_ENTRY_BYTES = 4 << 10;
 
   private final NodeWriter writer;
-  private final @Nullable NodeRef storedIndex;
+  private @Nullable NodeRef storedIndex;
   private final List<NodeRef> groups;
   private final List<NodeRef> recentEntries;
   private final NavigableMap<ByteString, Optional<FileEntry>> indexEdits =
@@ -54,6 +56,24 @@ final class EntrySetEditor {
     this.storedIndex = stored == null ? null : stored.index();
     this.groups = new ArrayList<>(stored == null ? List.of() : stored.groups());
     this.recentEntries = new ArrayList<>(stored == null ? List.of() : stored.recentEntries());
+  }
+
+  void shareIndex(NodeRef root) {
+    checkState(
+        storedIndex == null && indexEdits.isEmpty(), "only a new table can share root=%s", root);
+    storedIndex = root;
+  }
+
+  /**
+   * Returns up to {@code limit} entries of the index from {@code fromKey} on, and has their leaves
+   * written anew.
+   */
+  List<FileEntry> copyEntries(ByteString fromKey, int limit) {
+    checkState(indexEdits.isEmpty(), "the index has other edits");
+    List<FileEntry> entries =
+        TableManifest.FILE_INDEX.listRange(writer, storedIndex, fromKey, /* toKey= */ null, limit);
+    entries.forEach(entry -> indexEdits.put(entry.getKey().toBytes(), Optional.of(entry)));
+    return entries;
   }
 
   NodeRef addEntry(FileEntry entry) {

@@ -278,7 +278,8 @@ public final class Table {
         keyHashes == null ? null : reader.read(keyHashes, TableManifest.KEY_HASHES_CODEC));
   }
 
-  private List<FileEntry> readUnindexedEntries() {
+  /** Returns the entries outside the file index, which are few. */
+  public List<FileEntry> readUnindexedEntries() {
     List<NodeRef> refs = new ArrayList<>(reader.listChildren(manifest.groups()));
     refs.addAll(manifest.recentEntries());
     return readEntries(refs);

@@ -1,5 +1,9 @@
 package dev.lockstep.format.table;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
@@ -26,6 +30,7 @@ public final class TableEditor {
   private @Nullable KeyHashes keyHashes;
   private boolean hasUnhashedFile;
   private long backlog;
+  private @Nullable SharedEntries sharedEntries;
   private int entryCount;
   private boolean schemaChanged;
   private boolean modified;
@@ -74,6 +79,7 @@ public final class TableEditor {
             manifest.schema(),
             new Stored(manifestRef, manifest));
     editor.backlog = manifest.backlog();
+    editor.sharedEntries = manifest.sharedEntries();
     return editor;
   }
 
@@ -153,6 +159,37 @@ public final class TableEditor {
     return entry;
   }
 
+  /** Gives a table that this commit creates the entries of {@code index}. */
+  public void shareIndex(SharedIndex index) {
+    checkState(stored == null, "tableId=%s exists already", tableId);
+    entrySet.shareIndex(index.root());
+    sharedEntries = new SharedEntries(version, ByteString.EMPTY);
+    backlog += index.backlog();
+  }
+
+  public boolean hasSharedEntries() {
+    return sharedEntries != null;
+  }
+
+  /**
+   * Returns whether the ledger lacks the references of {@code entry}, which this table has or had.
+   */
+  public boolean isShared(FileEntry entry) {
+    return sharedEntries != null && sharedEntries.contains(entry);
+  }
+
+  /** Makes up to {@code limit} shared entries the table's own, and returns them. */
+  public List<FileEntry> adoptEntries(int limit) {
+    SharedEntries shared = requireNonNull(sharedEntries);
+    List<FileEntry> entries = entrySet.copyEntries(shared.fromKey(), limit + 1);
+    sharedEntries =
+        entries.size() > limit
+            ? new SharedEntries(shared.beforeVersion(), entries.getLast().getKey().toBytes())
+            : null;
+    modified = true;
+    return entries.stream().limit(limit).filter(shared::contains).toList();
+  }
+
   private EntryContent assignObjectVersions(EntryContent content) {
     return content.mapFiles(file -> file.assignObjectVersions(version));
   }
@@ -211,7 +248,8 @@ public final class TableEditor {
             entrySet.getGroups(),
             entrySet.getRecentEntries(),
             backlog,
-            writeLastChange()));
+            writeLastChange(),
+            sharedEntries));
   }
 
   private TableManifest.LastChange writeLastChange() {

@@ -10,6 +10,8 @@ import static dev.lockstep.format.proto.TableProtos.TableManifest.KEY_HASHES_FIE
 import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_CONTENT_VERSION_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.SHARED_BEFORE_VERSION_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.SHARED_FROM_KEY_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
 
 import com.google.common.collect.ImmutableList;
@@ -48,7 +50,8 @@ public record TableManifest(
     List<NodeRef> groups,
     List<NodeRef> recentEntries,
     long backlog,
-    LastChange lastChange) {
+    LastChange lastChange,
+    @Nullable SharedEntries sharedEntries) {
   /**
    * The latest user commit to the table. Maintenance copies it unchanged, so the chain of parents
    * skips maintenance. All of its references are weak.
@@ -105,20 +108,28 @@ public record TableManifest(
           children.addAll(manifest.getChildren());
           LastChange change = manifest.lastChange;
           int addedChildCount = manifest.countAddedChildren();
-          return new MessageWriter(TYPICAL_PAYLOAD_BYTES)
-              .writeFixed64(TABLE_ID_FIELD_NUMBER, manifest.tableId)
-              .writeBoolean(HAS_INDEX_FIELD_NUMBER, manifest.index != null)
-              .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, change.version)
-              .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, change.schemaChanged)
-              .writeRefs(
-                  ADDED_ENTRIES_FIELD_NUMBER, addedChildCount > 0 ? List.of() : change.addedEntries)
-              .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(change.keyHashes))
-              .writeRefs(PARENT_FIELD_NUMBER, toList(change.parent))
-              .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, change.parentVersion)
-              .writeUnsigned(BACKLOG_FIELD_NUMBER, manifest.backlog)
-              .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, manifest.groups.size())
-              .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount)
-              .toByteString();
+          MessageWriter message =
+              new MessageWriter(TYPICAL_PAYLOAD_BYTES)
+                  .writeFixed64(TABLE_ID_FIELD_NUMBER, manifest.tableId)
+                  .writeBoolean(HAS_INDEX_FIELD_NUMBER, manifest.index != null)
+                  .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, change.version)
+                  .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, change.schemaChanged)
+                  .writeRefs(
+                      ADDED_ENTRIES_FIELD_NUMBER,
+                      addedChildCount > 0 ? List.of() : change.addedEntries)
+                  .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(change.keyHashes))
+                  .writeRefs(PARENT_FIELD_NUMBER, toList(change.parent))
+                  .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, change.parentVersion)
+                  .writeUnsigned(BACKLOG_FIELD_NUMBER, manifest.backlog)
+                  .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, manifest.groups.size())
+                  .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount);
+          SharedEntries shared = manifest.sharedEntries;
+          return shared == null
+              ? message.toByteString()
+              : message
+                  .writeUnsigned(SHARED_BEFORE_VERSION_FIELD_NUMBER, shared.beforeVersion())
+                  .writeBytes(SHARED_FROM_KEY_FIELD_NUMBER, shared.fromKey())
+                  .toByteString();
         }
 
         @Override
@@ -142,7 +153,10 @@ public record TableManifest(
                       : NodeRef.decodeAll(proto.getAddedEntriesList()),
                   NodeRef.decode(proto.getKeyHashesList()),
                   NodeRef.decode(proto.getParentList()),
-                  proto.getParentContentVersion()));
+                  proto.getParentContentVersion()),
+              proto.getSharedBeforeVersion() == 0
+                  ? null
+                  : new SharedEntries(proto.getSharedBeforeVersion(), proto.getSharedFromKey()));
         }
       };
 

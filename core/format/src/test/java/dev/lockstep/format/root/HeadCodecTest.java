@@ -42,6 +42,7 @@ class HeadCodecTest {
                   head.ledger(),
                   head.droppedTables(),
                   head.outcomes(),
+                  null,
                   null));
     }
   }
@@ -69,7 +70,8 @@ class HeadCodecTest {
         createRef(),
         (optionalChildMask & 1) == 0 ? null : createRef(),
         (optionalChildMask & 2) == 0 ? null : createRef(),
-        (optionalChildMask & 4) == 0 ? null : createRef());
+        (optionalChildMask & 4) == 0 ? null : createRef(),
+        null);
   }
 
   private NodeRef createRef() {

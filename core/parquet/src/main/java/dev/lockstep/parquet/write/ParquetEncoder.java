@@ -9,12 +9,14 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.table.StoredKeyIndex;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.metadata.ParquetFooter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,8 @@ public final class ParquetEncoder {
   private long drainedBytes;
   private @Nullable PageIndexWriter pageIndex;
   private int pageIndexBytes;
+  private @Nullable KeyIndexWriter keyIndexWriter;
+  private Optional<StoredKeyIndex> keyIndex = Optional.empty();
 
   public ParquetEncoder(List<Column> columns) {
     this(columns, EncodingProfile.PORTABLE);
@@ -137,6 +141,23 @@ public final class ParquetEncoder {
   }
 
   /**
+   * Gives a large file an index of one of {@code keyColumns}, if that helps lookups. All rows must
+   * then be written by {@link #writeRows}.
+   */
+  public void indexKeys(List<Column> keyColumns) {
+    checkState(rowCount == 0, "rowCount=%s rows were written without a key index", rowCount);
+    keyIndexWriter =
+        keyColumns.isEmpty()
+            ? null
+            : new KeyIndexWriter(keyColumns.stream().map(columns::indexOf).toList());
+  }
+
+  /** Returns the index that {@link #finish} has written. */
+  public Optional<StoredKeyIndex> findKeyIndex() {
+    return keyIndex;
+  }
+
+  /**
    * Writes the rows of {@code buffers} whose indexes are {@code rows}. A row group ends at {@code
    * maxGroupRowCount} rows, or at {@link RowGroupLimits#TARGET_BYTES}.
    */
@@ -151,6 +172,9 @@ public final class ParquetEncoder {
       int groupEnd = sizes.findEnd(rows, start, maxEnd, RowGroupLimits.TARGET_BYTES);
       if (pageIndex != null) {
         pageIndex.describeKeys(buffers, rows, start, groupEnd);
+      }
+      if (keyIndexWriter != null) {
+        keyIndexWriter.addRowGroup(buffers, rows, start, groupEnd);
       }
       writeRowGroup(
           groupEnd - start,
@@ -218,6 +242,9 @@ public final class ParquetEncoder {
 
   /** Writes the footer and returns the file, without the bytes that were drained. */
   public byte[] finish() {
+    if (keyIndexWriter != null) {
+      keyIndex = keyIndexWriter.writePages(output, getSize());
+    }
     if (pageIndex != null) {
       int indexOffset = output.getSize();
       pageIndex.writeIndexes(output, drainedBytes, footer);

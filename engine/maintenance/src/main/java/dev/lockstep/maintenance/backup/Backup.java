@@ -1,8 +1,11 @@
 package dev.lockstep.maintenance.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.ledger.ObjectLedger;
 import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.ledger.SourceHold;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
@@ -29,14 +32,6 @@ record Backup(BackupManifest manifest) {
             .toList());
   }
 
-  /** Returns a test for the records of this backup's ledger whose objects it needs. */
-  private Predicate<ObjectRecord> createObjectFilter() {
-    VersionSet versions = getVersions();
-    return object ->
-        !object.isDropped()
-            || versions.containsAnyBetween(object.firstVersion(), object.droppedVersion());
-  }
-
   ObjectLedger openLedger(NodeReader reader) {
     return new ObjectLedger(reader, Head.read(reader, getPointer()).ledger());
   }
@@ -47,10 +42,15 @@ record Backup(BackupManifest manifest) {
    */
   void visitObjects(
       NodeReader reader, @Nullable Backup base, Consumer<List<ObjectRecord>> visitor) {
-    Predicate<ObjectRecord> filter = createObjectFilter();
+    VersionSet versions = getVersions();
+    List<SourceHold> holds = Head.read(reader, getPointer()).listSourceHolds(reader);
+    Predicate<ObjectRecord> filter = versions.createObjectFilter(holds);
+    // A hold needs objects whose records have not changed.
+    boolean skipsBase =
+        base != null && isExtensionOf(base) && holds.stream().noneMatch(versions::needsHold);
     openLedger(reader)
         .visitLeavesAfter(
-            base != null && isExtensionOf(base) ? base.getPointer().getSequence() : 0,
+            skipsBase ? requireNonNull(base).getPointer().getSequence() : 0,
             page -> visitor.accept(page.stream().filter(filter).toList()));
   }
 

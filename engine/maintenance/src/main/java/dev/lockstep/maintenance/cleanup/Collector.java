@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.ledger.ObjectRecord;
+import dev.lockstep.format.ledger.SourceHold;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.VersionIndex;
@@ -44,8 +45,10 @@ public final class Collector {
   private final MaintenanceContext context;
   private final MaintenanceMetrics metrics;
 
-  /** The retained versions of the last pass that finished. */
-  private volatile @Nullable VersionSet completed;
+  private record Pass(VersionSet retained, List<SourceHold> holds) {}
+
+  /** The last pass that finished. */
+  private volatile @Nullable Pass completed;
 
   public Collector(MaintenanceContext context, MaintenanceMetrics metrics) {
     this.context = context;
@@ -62,8 +65,13 @@ public final class Collector {
           new Change.ReleaseDroppedTables(), "release the files of dropped tables");
       pointer = context.heads().readFromCatalog();
     }
-    // Later drops are after the watermark, so only a new retained set adds garbage.
-    if (retained.equals(completed)) {
+    new SharedEntryAdopter(context, metrics).adoptEntries();
+    if (!expireHolds(retained)) {
+      return CleanupReport.EMPTY;
+    }
+    // Later drops are after the watermark, so only a new retained set or a hold's end adds garbage.
+    Pass pass = new Pass(retained, listHolds(context.heads().readFromCatalog()));
+    if (pass.equals(completed)) {
       return CleanupReport.EMPTY;
     }
     CleanupReport report = CleanupReport.EMPTY;
@@ -83,8 +91,24 @@ public final class Collector {
       deleteObjects(garbage);
       garbage = listGarbagePage(retained, garbage.getLast());
     }
-    completed = retained;
+    completed = pass;
     return report;
+  }
+
+  /** Expires the versions of the holds that none needs any more. Returns false after a refusal. */
+  private boolean expireHolds(VersionSet retained) {
+    while (listHolds(context.heads().readFromCatalog()).stream()
+        .anyMatch(hold -> !retained.needsHold(hold))) {
+      if (!context.commitChange(
+          new Change.Expire(listExpiredVersions(retained), List.of()), EXPIRE_MESSAGE)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<SourceHold> listHolds(RootPointer pointer) {
+    return Head.read(context.nodes(), pointer).listSourceHolds(context.nodes());
   }
 
   /** Reports what {@link #runStep} would delete now. */
@@ -124,12 +148,13 @@ public final class Collector {
   }
 
   private List<ObjectRecord> listGarbagePage(VersionSet retained, @Nullable ObjectRecord previous) {
+    RootPointer pointer = context.heads().readFromCatalog();
     return context
-        .openLedger(context.heads().readFromCatalog())
+        .openLedger(pointer)
         .listDropped(
             previous,
             retained.getLastRangeStart(),
-            object -> !retained.containsAnyBetween(object.firstVersion(), object.droppedVersion()),
+            retained.createObjectFilter(listHolds(pointer)).negate(),
             MAX_RECORDS_PER_COMMIT);
   }
 

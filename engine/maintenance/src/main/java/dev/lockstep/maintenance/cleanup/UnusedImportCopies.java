@@ -38,9 +38,12 @@ final class UnusedImportCopies {
     copiesByTableId
         .values()
         .removeIf(copy -> retained.contains(Sequences.getVersion(copy.entryId())));
-    VersionIndex index =
-        new VersionIndex(
-            context.nodes(), Head.read(context.nodes(), context.heads().readFromCatalog()));
+    Head head = Head.read(context.nodes(), context.heads().readFromCatalog());
+    // The entries of a shared index are older than their table.
+    head.listSourceHolds(context.nodes()).stream()
+        .filter(hold -> retained.contains(hold.firstVersion()))
+        .forEach(hold -> copiesByTableId.removeAll(hold.tableId()));
+    VersionIndex index = new VersionIndex(context.nodes(), head);
     for (Range<Long> range : retained.ranges().asDescendingSetOfRanges()) {
       if (!copiesByTableId.isEmpty()) {
         // If that version has expired since, this is the next one that has not.

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.LayoutSummary;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Plans the leveled merges of a keyed table, which remove replaced rows from large files.
@@ -33,14 +33,32 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
   /** Bounds a merge, in outputs of the largest size, where bounds cannot tell key ranges apart. */
   private static final int MAX_OVERLAP_OUTPUT_COUNT = 6;
 
-  private static final int MAX_LISTED_FILE_COUNT = 64;
+  /** The same for a merge of runs. */
+  private static final int MAX_ENTRY_OVERLAP_OUTPUT_COUNT = 32;
+
+  private static final int MAX_LISTED_FILE_COUNT = 128;
 
   Optional<CompactionPlan> findPlan(List<FileEntry> unsealed) {
     LayoutSummary layout = table.findSummary().map(EntrySummary::layout).orElse(null);
     if (layout == null) {
       return Optional.empty();
     }
-    int topLevel = Math.max(1, layout.levelBytes().length());
+    int topLevel =
+        IntStream.range(1, SortedRuns.LEVEL)
+            .filter(level -> layout.getLevelBytes(level) > 0)
+            .max()
+            .orElse(1);
+    SortedRuns sortedRuns = new SortedRuns(table, weights);
+    List<FileEntry> runs = sortedRuns.listRuns(isAvailable);
+    List<FileEntry> unsorted = sortedRuns.listUnsortedFiles();
+    if (sortedRuns.isBulk(unsorted) && runs.size() < SortedRuns.MAX_MERGED_COUNT) {
+      // Each task of a merge would read all keys of these files. Seal steps sort the reserved ones.
+      return Optional.of(
+              weights.takePrefix(
+                  unsorted.stream().filter(isAvailable).toList(), weights.getSealWeight()))
+          .filter(inputs -> !inputs.isEmpty())
+          .map(sortedRuns::createPlan);
+    }
     for (int level = 2; level <= topLevel; level++) {
       if (layout.getLevelBytes(level) * LEVEL_RATIO > layout.getLevelBytes(level - 1)) {
         Optional<CompactionPlan> plan = planDescent(level);
@@ -49,7 +67,9 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
         }
       }
     }
-    return unsealed.isEmpty() ? Optional.empty() : planEntry(unsealed, topLevel);
+    return unsealed.isEmpty() && runs.isEmpty()
+        ? Optional.empty()
+        : planEntry(unsealed, runs, topLevel);
   }
 
   /** Moves the file of {@code level} that overlaps least for its size into the level below. */
@@ -64,18 +84,24 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
         .map(files -> createPlan(files, listOverlap(files, level - 1), level - 1));
   }
 
-  private Optional<CompactionPlan> planEntry(List<FileEntry> unsealed, int topLevel) {
-    List<FileEntry> files = weights.takePrefix(unsealed, 2 * weights.getMaxOutputWeight());
+  private Optional<CompactionPlan> planEntry(
+      List<FileEntry> unsealed, List<FileEntry> runs, int topLevel) {
+    List<FileEntry> files = new ArrayList<>(runs);
+    files.addAll(weights.takePrefix(unsealed, 2 * weights.getMaxOutputWeight()));
     List<FileEntry> overlap = listOverlap(files, topLevel);
     long weight = weights.sumWeights(files);
     long overlapWeight = weights.sumWeights(overlap);
-    if (weights.sumWeights(unsealed) < weights.getSealWeight()
+    if (runs.isEmpty()
+        && weights.sumWeights(unsealed) < weights.getSealWeight()
         && (overlap.isEmpty() || weight * EARLY_MERGE_DIVISOR < overlapWeight)) {
       return Optional.empty();
     }
     boolean startsLevel =
-        overlapWeight > (LEVEL_RATIO + 1) * Math.max(weight, weights.getSealWeight())
-            && topLevel < DataFile.MAX_LEVEL;
+        overlapWeight
+                > Math.min(
+                    (LEVEL_RATIO + 1) * Math.max(weight, weights.getSealWeight()),
+                    MAX_ENTRY_OVERLAP_OUTPUT_COUNT * weights.getMaxOutputWeight())
+            && topLevel + 1 < SortedRuns.LEVEL;
     return Optional.of(
         startsLevel
             ? createPlan(files, List.of(), topLevel + 1)
@@ -86,10 +112,24 @@ record KeyLevels(Table table, FileWeights weights, Predicate<FileEntry> isAvaila
     List<FileEntry> inputs = new ArrayList<>(files);
     // Oldest first, so that a truncated overlap loses its replaced rows in turns.
     inputs.addAll(
-        weights.takePrefix(overlap, MAX_OVERLAP_OUTPUT_COUNT * weights.getMaxOutputWeight()));
-    boolean isSorted = inputs.size() == 1 && inputs.getFirst().isCompacted();
-    var output = isSorted ? CompactionPlan.Output.INPUT_IF_LIVE : CompactionPlan.Output.STANDALONE;
-    return new CompactionPlan(table, inputs, output, level);
+        weights.takePrefix(
+            overlap,
+            Math.max(
+                MAX_OVERLAP_OUTPUT_COUNT * weights.getMaxOutputWeight(),
+                (LEVEL_RATIO + 1) * weights.sumWeights(files))));
+    return new CompactionPlan(table, inputs, chooseOutput(inputs), level);
+  }
+
+  private CompactionPlan.Output chooseOutput(List<FileEntry> inputs) {
+    FileEntry first = inputs.getFirst();
+    if (inputs.size() == 1
+        && first.isCompacted()
+        && FileWeights.getFile(first).level() != SortedRuns.LEVEL) {
+      return CompactionPlan.Output.INPUT_IF_LIVE;
+    }
+    return weights.sumWeights(inputs) > weights.getMaxOutputWeight()
+        ? CompactionPlan.Output.KEY_RANGES
+        : CompactionPlan.Output.STANDALONE;
   }
 
   private List<FileEntry> listOverlap(List<FileEntry> files, int level) {

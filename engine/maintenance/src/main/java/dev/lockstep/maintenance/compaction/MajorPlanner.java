@@ -177,9 +177,13 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   /** Returns how many files await sorting, merging or a new schema. Each kind has a cap. */
   long countDueFiles() {
     List<FileEntry> unsealed = listUnsealedFiles();
-    return Stream.concat(
-            (isSealDue(unsealed) ? unsealed : selectRun(unsealed)).stream(),
-            listOutdatedFiles().stream())
+    return Stream.of(
+            isSealDue(unsealed) ? unsealed : selectRun(unsealed),
+            listOutdatedFiles(),
+            table.getSchema().hasPrimaryKey()
+                ? new SortedRuns(table, weights).listRuns(isAvailable)
+                : List.<FileEntry>of())
+        .flatMap(List::stream)
         .mapToLong(FileEntry::id)
         .distinct()
         .count();
@@ -205,7 +209,7 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
     if (table.getSchema().hasPrimaryKey()) {
       return new KeyLevels(table, weights, isAvailable)
           .findPlan(unsealed)
-          .or(() -> planRun(unsealed));
+          .or(() -> isSealDue(unsealed) ? Optional.empty() : planRun(unsealed));
     }
     if (!isSealDue(unsealed)) {
       return planRun(unsealed);

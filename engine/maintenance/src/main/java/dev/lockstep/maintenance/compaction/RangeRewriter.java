@@ -142,6 +142,7 @@ final class RangeRewriter {
 
   private void writeFile(SliceReader reader, ParquetEncoder encoder) {
     TableRewriter.indexPages(encoder, schema, pageOrder.isEmpty() ? sortColumns : pageOrder);
+    encoder.indexKeys(schema.getKeyColumns());
     // An added column has no bytes in the inputs, and hardly any in a buffer.
     long remainingBytes =
         (long) (maxFileShare < 1 ? maxFileShare * inputBufferBytes : Long.MAX_VALUE);

@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  *
  * <p>The files of an unkeyed table that no merge has reached are divided into runs, oldest first.
  * Removing one run leaves the others as they are. All nodes therefore find the same runs in any
- * recent version, and divide them without coordination.
+ * recent version, and divide them without coordination. A keyed table has runs only during a bulk
+ * load; see {@link SortedRuns}.
  */
 final class SealPlanner {
   /** Smaller files would leave more than this many unmerged while a run fills. */
@@ -39,7 +40,15 @@ final class SealPlanner {
   SealPlanner(Table table, FileWeights weights) {
     this.table = table;
     this.weights = weights;
-    this.runs = table.getSchema().hasPrimaryKey() ? List.of() : divideFiles(listNewFiles());
+    this.runs =
+        divideFiles(table.getSchema().hasPrimaryKey() ? listUnsortedFiles() : listNewFiles());
+  }
+
+  /** Conditional entries are resolved in order, so only major steps sort those. */
+  private List<FileEntry> listUnsortedFiles() {
+    return table.getSchema().hasLatestBy()
+        ? List.of()
+        : new SortedRuns(table, weights).listUnsortedFiles();
   }
 
   private List<FileEntry> listNewFiles() {
@@ -105,8 +114,10 @@ final class SealPlanner {
         .findFirst()
         .map(
             inputs ->
-                new CompactionPlan(
-                    table, inputs, CompactionPlan.Output.STANDALONE, /* level= */ 1));
+                table.getSchema().hasPrimaryKey()
+                    ? new SortedRuns(table, weights).createPlan(inputs)
+                    : new CompactionPlan(
+                        table, inputs, CompactionPlan.Output.STANDALONE, /* level= */ 1));
   }
 
   private boolean isComplete(List<FileEntry> run) {

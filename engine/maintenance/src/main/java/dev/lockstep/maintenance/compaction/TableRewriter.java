@@ -162,13 +162,19 @@ final class TableRewriter {
     RangeRewriter rewriter =
         new RangeRewriter(
             table, schema, merge.inputs(), sortColumns, weights, memory, taskSessions, stager);
-    Column keyColumn = sortColumns.getFirst();
-    if (sortColumns.stream().skip(1).allMatch(OutputRanges::isTime)) {
-      NestedKeys.findColumn(session, table, merge.inputs().getFirst(), keyColumn)
-          .ifPresent(column -> rewriter.setPageOrder(List.of(keyColumn, column)));
-    }
-    TierRanges ranges = new TierRanges(session, table, merge, keyColumn, weights);
+
     try {
+      if (schema.hasPrimaryKey()) {
+        return rewriter.writeRanges(
+            new MergeRanges(session, table, merge, weights)
+                .listRanges(rewriter.getMaxSliceShare()));
+      }
+      Column keyColumn = sortColumns.getFirst();
+      if (sortColumns.stream().skip(1).allMatch(OutputRanges::isTime)) {
+        NestedKeys.findColumn(session, table, merge.inputs().getFirst(), keyColumn)
+            .ifPresent(column -> rewriter.setPageOrder(List.of(keyColumn, column)));
+      }
+      TierRanges ranges = new TierRanges(session, table, merge, keyColumn, weights);
       return checkRowCount(
           rewriter.writeRanges(ranges.listRanges(rewriter.getMaxSliceShare())),
           ranges.getLiveRowCount());
@@ -322,15 +328,18 @@ final class TableRewriter {
   private DataFile stageRows(BatchEncoder batches, int[] rows) {
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
+    boolean isRun = SortedRuns.isRun(schema, merge.level());
     return target.stageFile(
         schema,
         rows.length,
-        /* isFinal= */ merge.level() > 0 || inputWeight >= weights.getLargeWeight(),
+        /* isFinal= */ !isRun && (merge.level() > 0 || inputWeight >= weights.getLargeWeight()),
         encoder -> {
           if (rows.length >= ROW_GROUP_ROW_COUNT && inputWeight >= weights.getLargeWeight()) {
             indexPages(encoder, schema, sortColumns);
           }
-          batches.writeRows(rows, ROW_GROUP_ROW_COUNT, encoder);
+          encoder.indexKeys(isRun ? List.of() : schema.getKeyColumns());
+          batches.writeRows(
+              rows, isRun ? SortedRuns.ROW_GROUP_ROW_COUNT : ROW_GROUP_ROW_COUNT, encoder);
         });
   }
 

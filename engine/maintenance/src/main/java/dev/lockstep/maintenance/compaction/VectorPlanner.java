@@ -90,7 +90,8 @@ final class VectorPlanner {
    */
   Optional<CompactionPlan> findUpsertPlan(Predicate<FileEntry> isAvailable) {
     TableSchema schema = table.getSchema();
-    if (!schema.hasPrimaryKey()) {
+    // The merge that is due after a bulk load compares the same keys, and reads each once.
+    if (!schema.hasPrimaryKey() || new SortedRuns(table, weights).isLoading()) {
       return Optional.empty();
     }
     long minRowCount =

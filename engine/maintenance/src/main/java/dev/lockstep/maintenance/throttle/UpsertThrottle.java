@@ -71,10 +71,13 @@ public final class UpsertThrottle implements WriteThrottle {
             .stream()
             .mapToLong(entry -> entry.content().findFile().orElseThrow().location().length())
             .sum();
-    if (unsealedBytes < MIN_UNSEALED_BYTES) {
+    EntrySummary summary = table.findSummary().orElse(null);
+    // The last level holds the sorted runs of a bulk load, which are due for a merge too.
+    if (summary == null
+        || unsealedBytes + summary.layout().getLevelBytes(DataFile.MAX_LEVEL)
+            < MIN_UNSEALED_BYTES) {
       return;
     }
-    EntrySummary summary = table.findSummary().orElseThrow();
     // The keys of level 1 are distinct, so only the other files replace rows.
     long maxReplacedBytes = unsealedBytes + summary.layout().levelBytes().stream().skip(1).sum();
     if (!isExcessive(maxReplacedBytes, summary.byteCount(), writeBytes)) {

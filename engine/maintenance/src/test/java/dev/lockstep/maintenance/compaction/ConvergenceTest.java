@@ -155,6 +155,61 @@ class ConvergenceTest {
     assertSorted(isPartitioned ? CUSTOMER : ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void mergesRandomBulkLoadInTwoPasses(int keyColumnCount) {
+    createTable(
+        List.of(CUSTOMER, TIME, ID).subList(3 - keyColumnCount, 3).reversed(), List.of(CUSTOMER));
+    for (int index = 0; index < 40; index++) {
+      writeRows(
+          LongStream.range(0, 1_000)
+              .map(_ -> random.nextLong(1_000_000))
+              .distinct()
+              .filter(id -> keyColumnCount < 3 || !expectedRows.containsKey(id)));
+    }
+
+    warehouse.compactUntilIdle(/* agedVersion= */ -1, /* maxRoundCount= */ 30);
+
+    assertThat(warehouse.metrics.sealStepCount.sum()).isPositive();
+    assertThat(countDueFiles()).isZero();
+    assertThat(listFiles()).noneMatch(file -> file.level() == SortedRuns.LEVEL);
+    assertDisjoint(listFiles().stream().filter(file -> file.level() == 1).toList(), ID);
+    assertThat((double) getWrittenBytes() / loadedBytes).isLessThan(2.3);
+  }
+
+  /** The sorted run would count as newer than the row that replaced one of its own. */
+  @Test
+  void keepsReplacedRowsOutOfARunThatOmitsLaterVersions() {
+    createTable(List.of(ID), List.of());
+    writeRows(LongStream.range(0, 1_000));
+    writeRows(LongStream.range(0, 200));
+    writeRows(LongStream.range(1_000, 2_000));
+    writeRows(LongStream.of(5_000));
+    Table loaded = warehouse.getTable(table);
+    List<FileEntry> entries = loaded.listEntries(Filter.all());
+    SortedRuns runs = new SortedRuns(loaded, new FileWeights(MAX_OUTPUT_BYTES));
+    List<FileEntry> inputs = List.of(entries.get(0), entries.get(2));
+    assertThat(runs.createPlan(inputs).table().getMaxSequence())
+        .isLessThan(entries.get(3).sequence());
+
+    long version = warehouse.getLatest().getVersion();
+    warehouse.commit(
+        _ ->
+            List.of(
+                new Change.Compact(
+                    TableTarget.of(loaded),
+                    version,
+                    List.of(entries.get(1).getKey()),
+                    List.of(entries.get(1).content()))));
+
+    assertThat(
+            new SortedRuns(warehouse.getTable(table), runs.weights())
+                .createPlan(inputs)
+                .table()
+                .getMaxSequence())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
   @Test
   void dividesTableWithStringKeyIntoDisjointRanges() {
     createTable(List.of(PAYLOAD), List.of());

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class DictionaryColumn extends DecodedColumn {
   private static final int ENTRY_OVERHEAD_BYTES = 56;
   private static final int FIXED_VALUE_BYTES = 16;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int MAX_SHARED_DICTIONARY_SIZE = 1024;
   private static final int MAX_SHARED_STRING_LENGTH = 64;
 
@@ -163,6 +165,12 @@ public final class DictionaryColumn extends DecodedColumn {
   @Override
   long hashKey(int row) {
     Object key = getKey(row);
-    return key instanceof Long integer ? integer : key.hashCode();
+    return switch (key) {
+      case Long integer -> integer;
+      // Its own hash code is equal for all values whose halves differ in the same bits.
+      case UUID uuid ->
+          uuid.getMostSignificantBits() * HASH_MULTIPLIER + uuid.getLeastSignificantBits();
+      default -> key.hashCode();
+    };
   }
 }

@@ -34,7 +34,15 @@ public final class HashedKeys {
     maxValue = max;
   }
 
-  static int extendHash(int previousHash, DecodedColumn column, int row) {
+  static int hashRow(DecodedColumn[] columns, int row) {
+    int hash = 0;
+    for (DecodedColumn column : columns) {
+      hash = extendHash(hash, column, row);
+    }
+    return hash;
+  }
+
+  private static int extendHash(int previousHash, DecodedColumn column, int row) {
     long value = column.codes.isNull(row) ? 1 : column.hashKey(row);
     long hash = (previousHash * HASH_MULTIPLIER + value) * HASH_MULTIPLIER;
     return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);

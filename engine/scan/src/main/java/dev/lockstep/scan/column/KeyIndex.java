@@ -65,11 +65,7 @@ public final class KeyIndex {
 
   /** Like {@link #findRow(KeyIndex, int)}, for key columns that have no index. */
   public int findRow(DecodedColumn[] source, int sourceRow) {
-    int hash = 0;
-    for (DecodedColumn column : source) {
-      hash = HashedKeys.extendHash(hash, column, sourceRow);
-    }
-    return firstRows[findBucket(source, sourceRow, hash)];
+    return firstRows[findBucket(source, sourceRow, HashedKeys.hashRow(source, sourceRow))];
   }
 
   /**

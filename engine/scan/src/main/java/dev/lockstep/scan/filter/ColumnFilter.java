@@ -2,6 +2,7 @@ package dev.lockstep.scan.filter;
 
 import com.google.common.collect.BoundType;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.TreeRangeSet;
 import dev.lockstep.format.filter.ColumnBounds;
@@ -147,13 +148,7 @@ final class ColumnFilter implements CompiledFilter {
 
   @Override
   public @Nullable CompiledFilter findLookup() {
-    return ranges.size() <= MAX_LOOKUP_VALUES
-            && Iterables.all(
-                ranges,
-                range ->
-                    range.hasLowerBound()
-                        && range.hasUpperBound()
-                        && range.lowerEndpoint().equals(range.upperEndpoint()))
+    return ranges.size() <= MAX_LOOKUP_VALUES && Iterables.all(ranges, ColumnFilter::isSingleValue)
         ? this
         : null;
   }
@@ -177,6 +172,19 @@ final class ColumnFilter implements CompiledFilter {
     return BYTES_PER_FILTER
         + plainCodes.getByteCount()
         + ranges.size() * (ranges instanceof SortedValues ? Integer.BYTES : BYTES_PER_RANGE);
+  }
+
+  /** Returns null unless each range is one value. */
+  @Nullable List<Value> findSingleValues() {
+    return !matchesNull && Iterables.all(ranges, ColumnFilter::isSingleValue)
+        ? Lists.transform(ranges, Range::lowerEndpoint)
+        : null;
+  }
+
+  private static boolean isSingleValue(Range<Value> range) {
+    return range.hasLowerBound()
+        && range.hasUpperBound()
+        && range.lowerEndpoint().equals(range.upperEndpoint());
   }
 
   CodeRanges getPlainCodes() {

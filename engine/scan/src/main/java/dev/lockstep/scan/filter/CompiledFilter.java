@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
@@ -54,6 +55,19 @@ public sealed interface CompiledFilter permits ColumnFilter, Junction, KeyFilter
    * results.
    */
   @Nullable CompiledFilter findLookup();
+
+  /**
+   * Returns values of which every matching row has one in a column, or null if it may have others.
+   */
+  default @Nullable List<Value> findValues(int columnId) {
+    return switch (this) {
+      case ColumnFilter filter ->
+          filter.getColumnId() == columnId ? filter.findSingleValues() : null;
+      case Junction junction -> junction.findOperandValues(columnId);
+      case KeyList keys -> keys.getEnvelope().findValues(columnId);
+      case KeyFilter _ -> null;
+    };
+  }
 
   long estimateHeapBytes();
 

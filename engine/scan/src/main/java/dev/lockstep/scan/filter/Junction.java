@@ -1,6 +1,7 @@
 package dev.lockstep.scan.filter;
 
 import com.google.common.collect.Iterables;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.file.BoundsSource;
@@ -46,6 +47,20 @@ record Junction(boolean isConjunction, List<CompiledFilter> operands) implements
     List<CompiledFilter> lookups =
         operands.stream().filter(operand -> operand.equals(operand.findLookup())).toList();
     return isConjunction && !lookups.isEmpty() ? combine(true, lookups) : null;
+  }
+
+  @Nullable List<Value> findOperandValues(int columnId) {
+    List<Value> union = new ArrayList<>();
+    for (CompiledFilter operand : operands) {
+      List<Value> values = operand.findValues(columnId);
+      if (isConjunction == (values != null)) {
+        return values;
+      }
+      if (values != null) {
+        union.addAll(values);
+      }
+    }
+    return isConjunction ? null : union;
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Does the work that the next scan of a watched table would otherwise do. Not thread-safe. */
 final class TablePreparer {
@@ -32,6 +33,9 @@ final class TablePreparer {
 
   private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
+
+  /** In a larger keyed table, comparing each commit with all segments costs more than it saves. */
+  private static final long MAX_COMPARED_ROW_COUNT = 4_000_000;
 
   /** Compaction replaces most small files sooner, so they need not reach the disk. */
   private static final Executor DELAYED_PERSISTENCE =
@@ -69,6 +73,9 @@ final class TablePreparer {
       view.visitCachedEntries(entry -> liveIds.add(entry.getEntry().id()));
       deferred.removeIf(entry -> !liveIds.contains(entry.getEntry().id()));
     }
+    if (!watch.isDivided()) {
+      new DeletionVectors(context, view).followCommit();
+    }
     if (canDefer(deferred)) {
       decodeEntries(required);
       return deferred;
@@ -92,11 +99,16 @@ final class TablePreparer {
   /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */
   private void prepareEntries(List<ScanEntry> entries) {
     decodeEntries(entries);
-    if (view.mayHaveDeletedRows() && !watch.isDivided()) {
+    if (view.mayHaveDeletedRows() && !watch.isDivided() && !isLargeKeyedTable()) {
       DeletionVectors deletions = new DeletionVectors(context, view);
       view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
       deletions.releaseMemory();
     }
+  }
+
+  /** In a large table, scans look up the rows that they select instead, which are fewer. */
+  private boolean isLargeKeyedTable() {
+    return !view.getPrimaryKey().isEmpty() && view.getRowCount() > MAX_COMPARED_ROW_COUNT;
   }
 
   private void decodeEntries(List<ScanEntry> newEntries) {
@@ -190,7 +202,11 @@ final class TablePreparer {
     if (!ranges.isEmpty()) {
       var _ = store.prefetchRanges(context, ranges, /* isBulk= */ false);
     }
-    List<ColumnRef> columns = watch.listUsedColumns(view.getSchema());
+    List<ColumnRef> columns =
+        Stream.concat(
+                watch.listUsedColumns(view.getSchema()).stream(), view.getPrimaryKey().stream())
+            .distinct()
+            .toList();
     visitSegments(
         decodedFiles, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
     partialsBySchema.forEach(
@@ -252,7 +268,7 @@ final class TablePreparer {
     }
     // A large scan must not evict the columns before their first statement.
     var _ = segment.touchColumns(columns);
-    if (!view.getPrimaryKey().isEmpty()) {
+    if (!view.getPrimaryKey().isEmpty() && !isLargeKeyedTable()) {
       var _ = segment.loadKeyIndex(context, view.getPrimaryKey());
     }
   }

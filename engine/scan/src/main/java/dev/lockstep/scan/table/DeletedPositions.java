@@ -1,6 +1,7 @@
 package dev.lockstep.scan.table;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.column.RowSet;
@@ -54,7 +55,7 @@ public final class DeletedPositions {
             files.stream()
                 .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
                 .toList());
-    deletions.resolveKeysTogether(files);
+    deletions.resolveKeysTogether(files, Filter.all());
     List<RoaringBitmap> positionsByFile = new ArrayList<>();
     List<Target> targets = new ArrayList<>();
     for (ScanEntry file : files) {

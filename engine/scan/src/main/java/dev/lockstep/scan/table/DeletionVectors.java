@@ -4,25 +4,22 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.MergeRule;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanContext;
-import dev.lockstep.scan.cache.CacheSlot;
-import dev.lockstep.scan.column.KeyIndex;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.BoundsSource;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.DeletionMemos.Memo;
-import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.filter.RowMatcher;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,49 +45,55 @@ public final class DeletionVectors {
   private static final long MIN_SHARED_CHANGE_ROWS = 4_096;
 
   private static final int MIN_ROWS_PER_SELECTED_ROW = 16;
-  private static final int MAX_CONCURRENT_LOADS = 32;
 
   /** Testing this many pairs of a row and a change is cheap enough to repeat in every scan. */
   private static final int MAX_REPEATED_TESTS = 4_096;
 
-  // With fewer rows in its changes, a segment is compared with each of them.
-  private static final int MIN_MERGED_ROW_COUNT = 512;
-  private static final int MIN_CHANGE_ROWS_PER_LIVE_ROW = 4;
-
-  private static final long MAX_MERGED_KEY_BYTES = 4L << 30;
-
   /** Which changes may delete a row that matches {@code filter}. */
-  private record Relevance(CompiledFilter filter, Map<ScanEntry, Boolean> changes) {}
+  record Relevance(
+      CompiledFilter filter,
+      Map<ScanEntry, Boolean> changes,
+      Map<ScanEntry, List<Segment>> segmentsByChange) {}
 
   private final ScanContext context;
   private final TableView view;
   private final @Nullable RejectedRows rejectedRows;
+  private final KeyComparer keys;
   private final MergedPredicates predicates = new MergedPredicates();
   private volatile @Nullable Relevance relevance;
   private volatile Supplier<Map<Long, RoaringBitmap>> replacedPositions = Map::of;
 
-  /** Counts against the cache, which may evict it during the scan. */
-  private final CacheSlot<NewestKeys> newestKeysSlot;
+  /** Whether {@link #replacedPositions} lacks rows, so that no result may become a memo. */
+  private volatile boolean isKeyRangePartial;
 
   public DeletionVectors(ScanContext context, TableView view) {
     this.context = context;
     this.view = view;
     this.rejectedRows = view.getSchema().hasLatestBy() ? new RejectedRows(context, view) : null;
-    this.newestKeysSlot = new CacheSlot<>(view.getStore().getMemoryBudget());
+    this.keys = new KeyComparer(context, view, this);
   }
 
-  /** Has the first comparison of keys cover all {@code files}, which are about to be read whole. */
-  void resolveKeysTogether(List<ScanEntry> files) {
+  /**
+   * Has the first comparison of keys cover all rows of {@code files} that satisfy {@code filter}.
+   * The caller is about to read these, and no others.
+   */
+  void resolveKeysTogether(List<ScanEntry> files, Filter filter) {
     if (!view.getPrimaryKey().isEmpty()) {
+      CompiledFilter keyRange =
+          view.compileFilter(filter.restrictTo(view.getSchema().primaryKey()));
+      isKeyRangePartial = !filter.isAll();
       replacedPositions =
           Suppliers.memoize(
-              () -> ReplacedRows.findPositions(context, view, this, files, MIN_SHARED_CHANGE_ROWS));
+              () ->
+                  ReplacedRows.findPositions(
+                      context, view, this, files, keyRange, MIN_SHARED_CHANGE_ROWS));
     }
   }
 
   /** Shares the result of {@link #resolveKeysTogether} with another pass over the same view. */
   void shareResolvedKeys(DeletionVectors other) {
     other.replacedPositions = replacedPositions;
+    other.isKeyRangePartial = isKeyRangePartial;
   }
 
   /** Returns null unless {@link #resolveKeysTogether} covers {@code entry}. It may block. */
@@ -100,7 +103,7 @@ public final class DeletionVectors {
 
   /** Frees what only further calls on this instance could use. */
   public void releaseMemory() {
-    newestKeysSlot.clear();
+    keys.releaseMemory();
   }
 
   /**
@@ -155,12 +158,11 @@ public final class DeletionVectors {
     boolean isCheap = selectedCount * changes.size() <= MAX_REPEATED_TESTS;
     boolean skipsMostRows = selectedCount <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW;
     return (isCheap && skipsMostChanges) || (skipsMostRows && (isCheap || isExpensive(allChanges)))
-        ? applyChanges(entry, segment, changes, filter, excluded)
+        ? applyChanges(entry, segment, memo, changes, filter, excluded)
         : null;
   }
 
-  private void excludeUnmatchedRows(
-      Segment segment, CompiledFilter filter, RowSet.Builder excluded) {
+  void excludeUnmatchedRows(Segment segment, CompiledFilter filter, RowSet.Builder excluded) {
     RowMatcher matcher = filter.bindSegment(context, segment);
     boolean groupMayMatch = true;
     for (int block = 0; block * PackedCodes.BLOCK_ROWS < segment.getRowCount(); block++) {
@@ -179,15 +181,21 @@ public final class DeletionVectors {
   }
 
   /** Returns false only if {@code change} deletes no row that matches {@code filter}. */
-  @SuppressWarnings("ReferenceEquality")
   boolean isRelevant(ScanEntry change, CompiledFilter filter) {
+    return getRelevance(filter)
+        .changes()
+        .computeIfAbsent(change, _ -> mayDeleteMatch(change, filter));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Relevance getRelevance(CompiledFilter filter) {
     Relevance known = relevance;
     // Comparing two long lists of values for each change would be quadratic.
     if (known == null || known.filter() != filter) {
-      known = new Relevance(filter, new ConcurrentHashMap<>());
+      known = new Relevance(filter, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
       relevance = known;
     }
-    return known.changes().computeIfAbsent(change, _ -> mayDeleteMatch(change, filter));
+    return known;
   }
 
   /** A deleted row equals the row that deletes it only in the key's columns. */
@@ -200,6 +208,33 @@ public final class DeletionVectors {
             ? change.getFile().columnIds()
             : Lists.transform(view.getPrimaryKey(), ColumnRef::id);
     return filter.mayMatch(id -> keyIds.contains(id) ? change.findBounds(id) : null);
+  }
+
+  /** Adds the keys of the view's new commits to the index that scans share, if they use it. */
+  public void followCommit() {
+    RecentKeys.followCommit(context, view, this);
+  }
+
+  /**
+   * Returns the key columns that are not decoded, if newer keys may replace a match of {@code
+   * filter}.
+   */
+  List<ColumnRef> listMissingKeyColumns(ScanEntry entry, Segment segment, CompiledFilter filter) {
+    List<ColumnRef> key = view.getPrimaryKey();
+    if (key.isEmpty()
+        || !segment.isInLargeFile()
+        || !view.mayHaveDeletedRows()
+        || segment.listKeyRanges(key).isEmpty()) {
+      return List.of();
+    }
+    Memo memo = findMemo(entry, segment);
+    boolean hasChange =
+        (memo == null || !isCurrent(memo))
+            && Iterables.any(
+                listNewerChanges(entry, segment, memo),
+                change ->
+                    change.hasFile() && mayDelete(change, segment) && isRelevant(change, filter));
+    return hasChange ? key : List.of();
   }
 
   /** Computes the deletion vector before a scan needs it, unless that is expensive. */
@@ -289,7 +324,7 @@ public final class DeletionVectors {
   }
 
   private boolean canAddMemos() {
-    return !view.getTable().isProvisional() && !view.isTruncated();
+    return !view.getTable().isProvisional() && !view.isTruncated() && !isKeyRangePartial;
   }
 
   private RowSet findStoredRows(ScanEntry entry, Segment segment) {
@@ -311,7 +346,7 @@ public final class DeletionVectors {
     return countRows(changes) > MAX_EAGER_CHANGE_ROWS;
   }
 
-  private static long countRows(List<ScanEntry> changes) {
+  static long countRows(List<ScanEntry> changes) {
     long rowCount = 0;
     for (ScanEntry change : changes) {
       rowCount += change.getRowCount();
@@ -327,7 +362,7 @@ public final class DeletionVectors {
   private RowSet extendMemo(
       ScanEntry entry, Segment segment, @Nullable Memo memo, List<ScanEntry> changes) {
     RowSet deleted =
-        applyChanges(entry, segment, changes, null, createBuilder(entry, segment, memo));
+        applyChanges(entry, segment, memo, changes, null, createBuilder(entry, segment, memo));
     Table table = view.getTable();
     if (canAddMemos()) {
       segment
@@ -349,10 +384,7 @@ public final class DeletionVectors {
    */
   private List<ScanEntry> listNewerChanges(
       ScanEntry entry, BoundsSource rows, @Nullable Memo memo) {
-    long appliedSequence =
-        Math.max(
-            entry.getEntry().sequence(),
-            memo == null ? 0 : Sequences.getEndOfVersion(memo.contentVersion()));
+    long appliedSequence = getAppliedSequence(entry, memo);
     long minPackSequence = memo == null ? 0 : memo.packSequence();
     List<ColumnRef> primaryKey = view.getPrimaryKey();
     List<ScanEntry> changes = new ArrayList<>();
@@ -371,6 +403,12 @@ public final class DeletionVectors {
           }
         });
     return changes;
+  }
+
+  private static long getAppliedSequence(ScanEntry entry, @Nullable Memo memo) {
+    return Math.max(
+        entry.getEntry().sequence(),
+        memo == null ? 0 : Sequences.getEndOfVersion(memo.contentVersion()));
   }
 
   private List<ScanEntry> selectOverlapping(List<ScanEntry> changes, BoundsSource rows) {
@@ -409,6 +447,7 @@ public final class DeletionVectors {
   private RowSet applyChanges(
       ScanEntry entry,
       Segment segment,
+      @Nullable Memo memo,
       List<ScanEntry> changes,
       @Nullable CompiledFilter filter,
       RowSet.Builder deleted) {
@@ -421,127 +460,14 @@ public final class DeletionVectors {
     RoaringBitmap replaced = fileChanges.isEmpty() ? null : findReplacedPositions(entry);
     if (replaced != null) {
       deleted.addRows(StoredVectors.selectRows(replaced, segment));
+    }
+    if (replaced != null
+        || keys.tryApplyRecentKeys(
+            entry, segment, getAppliedSequence(entry, memo), fileChanges, deleted)) {
       fileChanges.removeIf(change -> !change.equals(entry));
     }
-    applyFiles(entry, segment, fileChanges, filter, deleted);
+    keys.applyFiles(entry, segment, fileChanges, filter, deleted);
     return deleted.build();
-  }
-
-  private void applyFiles(
-      ScanEntry entry,
-      Segment segment,
-      List<ScanEntry> changes,
-      @Nullable CompiledFilter filter,
-      RowSet.Builder deleted) {
-    int liveRowCount = segment.getRowCount() - deleted.getRowCount();
-    NewestKeys newestKeys = isWorthMerging(changes, liveRowCount) ? getNewestKeys() : null;
-    boolean hasMergedChange = false;
-    for (int start = 0;
-        start < changes.size() && deleted.getRowCount() < segment.getRowCount();
-        start += MAX_CONCURRENT_LOADS) {
-      List<ScanEntry> files = new ArrayList<>();
-      List<FileRange> footers = new ArrayList<>();
-      for (ScanEntry change :
-          changes.subList(start, Math.min(changes.size(), start + MAX_CONCURRENT_LOADS))) {
-        if (change.equals(entry)) {
-          deleted.addRows(findIgnoredRows(entry, segment));
-        } else {
-          files.add(change);
-          footers.addAll(view.getStoredVectors().listRequiredRanges(change));
-        }
-      }
-      view.getStore().loadRanges(context, footers);
-      List<KeySegment> keySegments = listKeySegments(segment, files, filter);
-      if (newestKeys != null) {
-        hasMergedChange |= removeMergedSegments(keySegments, newestKeys, liveRowCount);
-      }
-      for (List<KeySegment> batch : Lists.partition(keySegments, MAX_CONCURRENT_LOADS)) {
-        applyKeys(segment, batch, deleted);
-      }
-      context.checkActive();
-    }
-    if (newestKeys != null && hasMergedChange) {
-      newestKeys.addReplacedRows(
-          segment.loadKeyIndex(context, view.getPrimaryKey()).getKeys(),
-          entry.getEntry().sequence(),
-          deleted);
-    }
-  }
-
-  private boolean isWorthMerging(List<ScanEntry> changes, int liveRowCount) {
-    long changeRowCount = countRows(changes);
-    return !view.getPrimaryKey().isEmpty()
-        && changeRowCount >= MIN_MERGED_ROW_COUNT
-        && changeRowCount >= (long) MIN_CHANGE_ROWS_PER_LIVE_ROW * liveRowCount;
-  }
-
-  private synchronized NewestKeys getNewestKeys() {
-    NewestKeys keys = newestKeysSlot.get();
-    if (keys == null) {
-      long cacheBytes = view.getStore().getMemoryBudget().getCapacityBytes();
-      keys = new NewestKeys(Math.min(MAX_MERGED_KEY_BYTES, cacheBytes / 4));
-      newestKeysSlot.set(keys, 0);
-    }
-    return keys;
-  }
-
-  /** Returns whether {@code newestKeys} covers any of {@code changes}. */
-  private boolean removeMergedSegments(
-      List<KeySegment> changes, NewestKeys newestKeys, int liveRowCount) {
-    boolean hasRemoved =
-        changes.removeIf(
-            change ->
-                newestKeys.tryMergeSegment(
-                    new SegmentSplit(change.entry(), change.segment()),
-                    findIgnoredRows(change.entry(), change.segment()),
-                    Math.min(liveRowCount, change.segment().getRowCount()),
-                    () -> change.segment().loadKeyIndex(context, change.key()).getKeys()));
-    if (hasRemoved) {
-      newestKeysSlot.set(newestKeys, newestKeys.getByteCount());
-    }
-    return hasRemoved;
-  }
-
-  /** A segment whose rows delete older ones that are equal on {@code key}. */
-  private record KeySegment(ScanEntry entry, Segment segment, List<ColumnRef> key) {}
-
-  private List<KeySegment> listKeySegments(
-      Segment target, List<ScanEntry> files, @Nullable CompiledFilter filter) {
-    List<KeySegment> selected = new ArrayList<>();
-    for (ScanEntry file : files) {
-      for (Segment segment : file.getHandle().loadSegments(context, view.getSchema().columns())) {
-        // An equality delete has the types of its columns, even if they have been dropped since.
-        List<ColumnRef> key =
-            view.getPrimaryKey().isEmpty() ? segment.listStoredColumns() : view.getPrimaryKey();
-        BoundsSource keyBounds =
-            id -> Iterables.any(key, column -> column.id() == id) ? segment.findBounds(id) : null;
-        if (mayShareKey(key, target, segment) && (filter == null || filter.mayMatch(keyBounds))) {
-          selected.add(new KeySegment(file, segment, key));
-        }
-      }
-    }
-    return selected;
-  }
-
-  private void applyKeys(Segment target, List<KeySegment> changes, RowSet.Builder deleted) {
-    List<FileRange> ranges = new ArrayList<>();
-    for (KeySegment change : changes) {
-      ranges.addAll(target.listKeyRanges(change.key()));
-      ranges.addAll(change.segment().listKeyRanges(change.key()));
-    }
-    view.getStore().loadRanges(context, ranges);
-    Map<List<ColumnRef>, KeyIndex> targetIndexes = HashMap.newHashMap(1);
-    for (KeySegment change : changes) {
-      if (deleted.getRowCount() < target.getRowCount()) {
-        targetIndexes
-            .computeIfAbsent(change.key(), key -> target.loadKeyIndex(context, key))
-            .addMatchingRows(
-                change.segment().loadKeyIndex(context, change.key()),
-                findIgnoredRows(change.entry(), change.segment()),
-                deleted);
-        context.checkActive();
-      }
-    }
   }
 
   static void applyPredicate(

@@ -34,11 +34,17 @@ public final class IndexCache {
   private final FileStore store;
   private final SlotMap<NodeRef, IndexNode> nodes;
   private final StoredVectors storedVectors;
+  private final SlotMap<Long, RecentKeys> recentKeysByTableId;
 
   public IndexCache(FileStore store) {
     this.store = store;
     this.nodes = new SlotMap<>(store.getMemoryBudget());
     this.storedVectors = new StoredVectors(store.getMemoryBudget());
+    this.recentKeysByTableId = new SlotMap<>(store.getMemoryBudget());
+  }
+
+  CacheSlot<RecentKeys> getRecentKeysSlot(long tableId) {
+    return recentKeysByTableId.getSlot(tableId);
   }
 
   StoredVectors getStoredVectors() {

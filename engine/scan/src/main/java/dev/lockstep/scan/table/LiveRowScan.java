@@ -103,8 +103,8 @@ public final class LiveRowScan implements Scan {
 
   public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
     this(context, view, request, new AtomicReference<@Nullable Filter>(request.filter()));
-    if (request.entries() != null && request.filter().isAll() && view.findExclusion() == null) {
-      deletions.resolveKeysTogether(root.entries());
+    if (request.entries() != null && view.findExclusion() == null && isKeyRange(request)) {
+      deletions.resolveKeysTogether(root.entries(), request.filter());
     }
   }
 
@@ -134,6 +134,10 @@ public final class LiveRowScan implements Scan {
     this.initialDecodedCount = context.getCounters().get(Counter.DECODED_VALUES);
     this.tableFileCount = view.countFiles();
     queue.addNode(root);
+  }
+
+  private static boolean isKeyRange(ScanRequest request) {
+    return request.table().getSchema().primaryKey().containsAll(request.filter().getColumnIds());
   }
 
   /** Scans {@code file}, which need not be in the table. Only its own vector is applied. */

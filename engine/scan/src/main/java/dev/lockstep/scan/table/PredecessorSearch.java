@@ -180,7 +180,8 @@ final class PredecessorSearch {
     }
     view.getStore().loadRanges(context, footers);
     for (ScanEntry file : batch) {
-      for (Segment segment : file.getHandle().loadSegments(context, view.getSchema().columns())) {
+      for (Segment segment :
+          KeyLookup.loadSegments(context, view, file, undecidedRows.findKeyFilter())) {
         if (undecidedRows.mayShareKey(segment)) {
           segments.add(new SegmentSplit(file, segment));
         }

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.common.Futures;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
@@ -238,6 +239,20 @@ final class ReadAhead {
             ? fetched.thenApplyAsync(
                 _ -> entry.loadSplits(context, view.getSchema()), Futures.VIRTUAL_THREADS)
             : fetched.thenApply(_ -> List.of(split)));
+  }
+
+  /** Reads the footer and the key index of a file, and queues the segments that these select. */
+  void startLookup(KeyLookup lookup) {
+    ScanEntry entry = lookup.file();
+    addLoad(
+        new Load(entry),
+        CompletableFuture.supplyAsync(
+            () -> {
+              store.loadRanges(context, view.getStoredVectors().listRequiredRanges(entry));
+              return Lists.<Segment, Split>transform(
+                  lookup.loadSegments(context, view), segment -> new SegmentSplit(entry, segment));
+            },
+            Futures.VIRTUAL_THREADS));
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.lockstep.scan.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.cache.CacheSlot;
@@ -12,13 +11,12 @@ import dev.lockstep.scan.column.MergedKeyIndex;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,12 +25,14 @@ import org.roaringbitmap.RoaringBitmap;
  * once for each newer segment. See journal/replaced-keys.md. Not thread-safe.
  */
 final class ReplacedRows {
-  private static final int SEGMENTS_PER_LOAD = 64;
   private static final long MIN_INDEX_BYTES = 8 << 20;
   private static final long MAX_INDEX_BYTES = 4L << 30;
 
-  private final ScanContext context;
-  private final TableView view;
+  private final KeyReader reader;
+
+  /** Holds for the keys of all rows that the caller reads. */
+  private final CompiledFilter keyRange;
+
   private final DeletionVectors deletions;
   private final List<ColumnRef> key;
   private final long maxIndexBytes;
@@ -50,9 +50,10 @@ final class ReplacedRows {
   /** For each file, the segments in {@link #index} that may replace one of its rows. */
   private final Map<ScanEntry, List<Segment>> changesByTarget = new LinkedHashMap<>();
 
-  private ReplacedRows(ScanContext context, TableView view, DeletionVectors deletions) {
-    this.context = context;
-    this.view = view;
+  private ReplacedRows(
+      ScanContext context, TableView view, DeletionVectors deletions, CompiledFilter keyRange) {
+    this.reader = new KeyReader(context, view);
+    this.keyRange = keyRange;
     this.deletions = deletions;
     this.key = view.getPrimaryKey();
     this.maxIndexBytes =
@@ -65,16 +66,18 @@ final class ReplacedRows {
 
   /**
    * Returns the positions of the replaced rows by entry id, or nothing if the newer files have
-   * fewer than {@code minChangeRowCount} rows.
+   * fewer than {@code minChangeRowCount} rows. It may omit the rows outside {@code keyRange}.
    */
   static Map<Long, RoaringBitmap> findPositions(
       ScanContext context,
       TableView view,
       DeletionVectors deletions,
       List<ScanEntry> targets,
+      CompiledFilter keyRange,
       long minChangeRowCount) {
-    ReplacedRows finder = new ReplacedRows(context, view, deletions);
+    ReplacedRows finder = new ReplacedRows(context, view, deletions, keyRange);
     targets.stream()
+        .filter(keyRange::mayMatch)
         .filter(
             target ->
                 target.getRowCount() <= DeletionVector.MAX_FILE_ROW_COUNT
@@ -85,7 +88,7 @@ final class ReplacedRows {
       return Map.of();
     }
     try {
-      finder.visitKeys(finder.listChangeSegments(), finder::indexChange);
+      finder.reader.visitKeys(finder.listChangeSegments(), finder::indexChange);
       finder.probeIndex();
     } finally {
       finder.indexSlot.clear();
@@ -96,15 +99,15 @@ final class ReplacedRows {
   private void addTarget(ScanEntry target) {
     positionsByEntryId.put(target.getEntry().id(), new RoaringBitmap());
     for (ScanEntry change : deletions.listOverlappingChanges(target, target)) {
-      if (change.hasFile() && !change.equals(target)) {
+      if (change.hasFile() && !change.equals(target) && keyRange.mayMatch(change)) {
         targetsByChange.computeIfAbsent(change, _ -> new ArrayList<>()).add(target);
       }
     }
   }
 
   private List<SegmentSplit> listChangeSegments() {
-    List<SegmentSplit> splits = listSegments(targetsByChange.keySet());
-    splits.removeIf(change -> listTargets(change).isEmpty());
+    List<SegmentSplit> splits = reader.listSegments(targetsByChange.keySet());
+    splits.removeIf(change -> !keyRange.mayMatch(change) || listTargets(change).isEmpty());
     return splits;
   }
 
@@ -114,47 +117,6 @@ final class ReplacedRows {
         .toList();
   }
 
-  private List<SegmentSplit> listSegments(Collection<ScanEntry> files) {
-    List<SegmentSplit> splits = new ArrayList<>();
-    for (List<ScanEntry> batch : Iterables.partition(files, SEGMENTS_PER_LOAD)) {
-      view.getStore()
-          .loadRanges(
-              context,
-              batch.stream()
-                  .flatMap(file -> view.getStoredVectors().listRequiredRanges(file).stream())
-                  .toList());
-      for (ScanEntry file : batch) {
-        file.getHandle()
-            .loadSegments(context, view.getSchema().columns())
-            .forEach(segment -> splits.add(new SegmentSplit(file, segment)));
-      }
-    }
-    return splits;
-  }
-
-  /** Caches no column, because each is read once. */
-  private void visitKeys(List<SegmentSplit> splits, BiConsumer<SegmentSplit, HashedKeys> visitor) {
-    for (List<SegmentSplit> batch : Lists.partition(splits, SEGMENTS_PER_LOAD)) {
-      view.getStore()
-          .loadRanges(
-              context,
-              batch.stream()
-                  .flatMap(split -> split.segment().listRequiredRanges(key).stream())
-                  .toList());
-      for (SegmentSplit split : batch) {
-        context.checkActive();
-        Segment segment = split.segment();
-        visitor.accept(
-            split,
-            new HashedKeys(
-                key.stream()
-                    .map(column -> segment.loadColumn(context, column, /* retains= */ false))
-                    .toList(),
-                segment.getRowCount()));
-      }
-    }
-  }
-
   private void indexChange(SegmentSplit change, HashedKeys keys) {
     if (index.computeByteCountWith(keys) > maxIndexBytes) {
       probeIndex();
@@ -162,7 +124,8 @@ final class ReplacedRows {
     indexSlot.set(true, index.computeByteCountWith(keys));
     index.addKeys(
         keys,
-        deletions.findIgnoredRows(change.entry(), change.segment()),
+        addRowsOutsideRange(
+            change.segment(), deletions.findIgnoredRows(change.entry(), change.segment())),
         change.entry().getEntry().sequence());
     listTargets(change)
         .forEach(
@@ -172,15 +135,22 @@ final class ReplacedRows {
                     .add(change.segment()));
   }
 
+  private RowSet addRowsOutsideRange(Segment segment, RowSet rows) {
+    RowSet.Builder excluded = new RowSet.Builder(rows, segment.getRowCount());
+    deletions.excludeUnmatchedRows(segment, keyRange, excluded);
+    return excluded.build();
+  }
+
   /** Looks up the rows that the indexed keys may replace, and empties the index. */
   private void probeIndex() {
-    List<SegmentSplit> targets = listSegments(changesByTarget.keySet());
+    List<SegmentSplit> targets = reader.listSegments(changesByTarget.keySet());
     targets.removeIf(
         target ->
-            !Iterables.any(
-                requireNonNull(changesByTarget.get(target.entry())),
-                change -> DeletionVectors.mayShareKey(key, target, change)));
-    visitKeys(
+            !keyRange.mayMatch(target)
+                || !Iterables.any(
+                    requireNonNull(changesByTarget.get(target.entry())),
+                    change -> DeletionVectors.mayShareKey(key, target, change)));
+    reader.visitKeys(
         targets,
         (target, keys) -> {
           RowSet.Builder replaced =

@@ -14,6 +14,7 @@ import dev.lockstep.scan.file.ReadAheadBudget;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.filter.RowMatcher;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,11 +125,16 @@ final class SegmentPreparer {
   /** Returns a pinned view with the matching rows of {@code split}, or nothing if none matches. */
   List<Split> prepareSegment(
       SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
+    List<ColumnRef> columns = new ArrayList<>(outputColumns);
+    columns.addAll(deletions.listMissingKeyColumns(split.entry(), split.segment(), filter));
     Optional<Segment> decoded =
         budget.runDecoder(
             context,
             isBulk,
-            () -> isClosed ? Optional.empty() : decodeSegment(split.segment(), filter, chunks));
+            () ->
+                isClosed
+                    ? Optional.empty()
+                    : decodeSegment(split.segment(), columns, filter, chunks));
     // This may wait for the store, and so holds no core.
     decoded
         .filter(segment -> deletions.needsPreparation(split.entry(), segment))
@@ -139,7 +145,10 @@ final class SegmentPreparer {
   }
 
   private Optional<Segment> decodeSegment(
-      Segment segment, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
+      Segment segment,
+      List<ColumnRef> columns,
+      CompiledFilter filter,
+      Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
     if (lookup != null && (segment.isRowGroupOfLargeFile() || segment.isRunOfPages())) {
       Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
@@ -151,8 +160,8 @@ final class SegmentPreparer {
     boolean hasMatch =
         pinned.getRowCount() > 0
             && new RowCursor(pinned.getRowCount(), filter.bindSegment(context, pinned)).hasRows();
-    for (int i = 0; hasMatch && i < outputColumns.size(); i++) {
-      var _ = pinned.loadColumn(context, outputColumns.get(i), /* retains= */ false);
+    for (int i = 0; hasMatch && i < columns.size(); i++) {
+      var _ = pinned.loadColumn(context, columns.get(i), /* retains= */ false);
     }
     boolean caches =
         cacheableBytes.get() > 0 && (!pinned.isRowGroupOfLargeFile() || mayFitIn(capacityBytes));

@@ -290,6 +290,16 @@ final class SplitQueue {
         if (!isSelected(split)) {
           continue;
         }
+        KeyLookup lookup = split instanceof ScanEntry entry ? KeyLookup.find(entry, filter) : null;
+        if (lookup != null) {
+          if (!mayBlock && !hasLoads()) {
+            pending.add(split);
+            return null;
+          }
+          fileCount++;
+          getReadAhead().startLookup(lookup);
+          continue;
+        }
         List<FileRange> required = listRequiredRanges(split);
         Split narrowed = split;
         if (!required.isEmpty()
@@ -374,17 +384,20 @@ final class SplitQueue {
   /** Also counts a use of the columns that are decoded. */
   private List<FileRange> listRequiredRanges(Split split) {
     return switch (split) {
-      case SegmentSplit(_, Segment segment)
-          when segment.getRowCount() > 0 && !segment.touchColumns(usedColumns) ->
-          segment.listRequiredRanges(listRequiredColumns(segment));
+      case SegmentSplit(ScanEntry entry, Segment segment)
+          when segment.getRowCount() > 0
+              && (!segment.touchColumns(usedColumns)
+                  || !deletions.listMissingKeyColumns(entry, segment, filter).isEmpty()) ->
+          segment.listRequiredRanges(listRequiredColumns(entry, segment));
       case ScanEntry entry -> view.getStoredVectors().listRequiredRanges(entry);
       case SegmentSplit _, Subtree _ -> List.of();
     };
   }
 
-  private List<ColumnRef> listRequiredColumns(Segment segment) {
+  private List<ColumnRef> listRequiredColumns(ScanEntry entry, Segment segment) {
     List<ColumnRef> columns = new ArrayList<>(outputColumns);
     filter.collectColumns(segment, columns);
+    columns.addAll(deletions.listMissingKeyColumns(entry, segment, filter));
     return columns;
   }
 
@@ -411,7 +424,7 @@ final class SplitQueue {
             && split instanceof SegmentSplit segment
             && getReadAhead()
                 .tryStartDecoding(
-                    segment, listRequiredColumns(segment.segment()), remote, filter))) {
+                    segment, listRequiredColumns(entry, segment.segment()), remote, filter))) {
       return true;
     }
     // The segment of a small file that was fetched is no hit.
@@ -420,7 +433,7 @@ final class SplitQueue {
         .startFetch(
             split,
             split instanceof SegmentSplit segment
-                ? listRequiredColumns(segment.segment())
+                ? listRequiredColumns(entry, segment.segment())
                 : List.of(),
             remote);
     if (keepsStoredOrder && getReadAhead().isLoadingFooter()) {

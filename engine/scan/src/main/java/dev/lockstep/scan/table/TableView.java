@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,22 @@ public final class TableView {
 
   StoredVectors getStoredVectors() {
     return index.getStoredVectors();
+  }
+
+  CacheSlot<RecentKeys> getRecentKeysSlot() {
+    return index.getRecentKeysSlot(table.getId());
+  }
+
+  /** Returns the lowest sequence of a data file, without I/O. */
+  long findMinRowSequence() {
+    return LongStream.concat(
+            root.subtrees().stream().mapToLong(subtree -> subtree.summary().minRowSequence()),
+            root.entries().stream()
+                .map(ScanEntry::getEntry)
+                .filter(entry -> !entry.isDelete())
+                .mapToLong(FileEntry::sequence))
+        .min()
+        .orElse(0);
   }
 
   IndexNode getRoot() {

@@ -71,6 +71,10 @@ final class UndecidedRows {
     keyFilter = view.compileFilter(Filter.and(lists));
   }
 
+  @Nullable CompiledFilter findKeyFilter() {
+    return keyFilter;
+  }
+
   boolean mayShareKey(BoundsSource older) {
     return DeletionVectors.mayShareKey(view.getPrimaryKey(), segment, older)
         && (keyFilter == null || keyFilter.mayMatch(older));

@@ -10,7 +10,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.ddl.TtlChoice;
@@ -27,9 +26,6 @@ import java.util.function.UnaryOperator;
  * that references the old files; so every concurrent writer of the replaced table conflicts.
  */
 public final class TableRestorer {
-  /** The change set lists every entry, and the sequencer applies them in its serial section. */
-  private static final int MAX_ENTRY_COUNT = 100_000;
-
   private final Workspace workspace;
   private final DdlExecutor ddlExecutor;
   private final SnapshotResolver resolver;
@@ -111,7 +107,7 @@ public final class TableRestorer {
       if (statement.selector() == null) {
         workspace.getReads().recordClone(clone.id(), BoundTable.of(source));
       }
-      copyEntries(source, clone);
+      copyEntries(source, snapshot, clone);
     }
   }
 
@@ -145,24 +141,13 @@ public final class TableRestorer {
 
   private void restoreTable(Table source, Snapshot snapshot, TtlChoice ttl) {
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
-    copyEntries(source, ddlExecutor.copyDefinition(source.getName(), source, snapshot, ttl));
+    copyEntries(
+        source, snapshot, ddlExecutor.copyDefinition(source.getName(), source, snapshot, ttl));
   }
 
-  private void copyEntries(Table source, BoundTable table) {
-    List<FileEntry> entries =
-        source.listEntries(
-            _ -> true,
-            entry -> {
-              workspace.countCopiedEntry(entry);
-              return true;
-            },
-            MAX_ENTRY_COUNT + 1);
-    if (entries.size() > MAX_ENTRY_COUNT) {
-      throw new LockstepException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "table %s has more files than the limit of %d for a restore or clone"
-              .formatted(source.getName(), MAX_ENTRY_COUNT));
-    }
-    workspace.addDefinitionChange(new Change.RestoreEntries(table.toTarget(), entries));
+  private void copyEntries(Table source, Snapshot snapshot, BoundTable table) {
+    var change = Change.RestoreEntries.shareIndex(table.toTarget(), source, snapshot.getVersion());
+    change.entries().forEach(workspace::countCopiedEntry);
+    workspace.addDefinitionChange(change);
   }
 }

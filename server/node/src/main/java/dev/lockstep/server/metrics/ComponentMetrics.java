@@ -101,6 +101,14 @@ public final class ComponentMetrics {
         "page_selections",
         "Row groups of which a lookup fetched only some pages",
         () -> engine.getMetrics().pageSelectionCount());
+    metrics.addCounter(
+        "key_index_lookups",
+        "Files whose row groups a stored key index selected",
+        () -> engine.getMetrics().keyIndexLookupCount());
+    metrics.addCounter(
+        "recent_key_lookups",
+        "Row groups whose replaced rows the index of recent keys found",
+        () -> engine.getMetrics().recentKeyLookupCount());
     metrics.addGauge(
         "resident.bytes",
         "Native memory for resident rows",
@@ -133,6 +141,10 @@ public final class ComponentMetrics {
         source.deletionVectorCount::sum);
     metrics.addCounter("seal_steps", "Merges of large commits started", source.sealStepCount::sum);
     metrics.addCounter("tier_merges", "Merges of history by key range", source.tierMergeCount::sum);
+    metrics.addCounter(
+        "adoption_steps",
+        "Commits that adopted files of a shared index",
+        source.adoptionCount::sum);
     metrics.addCounter(
         "outlier_files", "Files of rows with outlying times", source.outlierFileCount::sum);
     metrics.addCounter(

@@ -11,10 +11,12 @@ import dev.lockstep.commit.retention.Retention;
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.root.Snapshot;
@@ -22,6 +24,7 @@ import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableManifest;
 import dev.lockstep.simulation.cluster.Row;
 import dev.lockstep.simulation.cluster.Tables;
@@ -48,6 +51,7 @@ public final class CatalogObserver {
   private final Set<NodeRef> entryGroups = new HashSet<>();
   private final Set<NodeRef> fileIndexes = new HashSet<>();
   private final Set<FileLocation> deletionVectors = new HashSet<>();
+  private final Set<Long> sharingTableIds = new HashSet<>();
   private final NodeReader reader = refs -> refs.stream().map(this::readNode).toList();
 
   private long observedTransactionCount;
@@ -94,7 +98,9 @@ public final class CatalogObserver {
         "file_indexes",
         (long) fileIndexes.size(),
         "deletion_vectors",
-        (long) deletionVectors.size());
+        (long) deletionVectors.size(),
+        "shared_indexes",
+        (long) sharingTableIds.size());
   }
 
   public void checkCatalog() {
@@ -195,8 +201,12 @@ public final class CatalogObserver {
       entryGroups.addAll(manifest.groups());
       Stream.ofNullable(manifest.index()).forEach(fileIndexes::add);
     }
+    snapshot.findTable(Tables.CLONE_NAME).ifPresent(clone -> addObjects(clone, objects));
+    CommitInfo commit = snapshot.getRootManifest().commit();
+    // Like maintenance, a clone must leave the rows of the other tables as they are.
     history
-        .appendVersion(snapshot.getRootManifest().commit().key(), rowsByTable)
+        .appendVersion(
+            commit.message().equals(Tables.CLONE_MESSAGE) ? "" : commit.key(), rowsByTable)
         .ifPresent(
             attemptId ->
                 Promise.RECOVERY.checkKept(
@@ -205,6 +215,16 @@ public final class CatalogObserver {
                     attemptId));
     history.recordDatasets(snapshot.getVersion(), snapshot.listDatasets());
     store.addVersion(snapshot.getVersion(), objects);
+  }
+
+  private void addObjects(Table clone, Set<String> objects) {
+    if (clone.getManifest().sharedEntries() != null) {
+      sharingTableIds.add(clone.getId());
+    }
+    clone
+        .listEntries(Filter.all())
+        .forEach(
+            entry -> entry.content().listFiles().forEach(file -> objects.add(file.objectKey())));
   }
 
   private Set<String> listObjects(NodeRef ref) {

@@ -38,6 +38,11 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Tables {
   public static final int TABLE_COUNT = 3;
 
+  /** A further table, which only maintenance changes. */
+  public static final TableName CLONE_NAME = new TableName("d1", "clone");
+
+  public static final String CLONE_MESSAGE = "clone";
+
   private static final TableSchema SCHEMA =
       TableSchema.create(
           List.of(new Column(1, "line", ColumnType.of(TypeKind.VARCHAR), false)),

@@ -60,6 +60,13 @@ public final class Maintainer {
     startJob(Duration.ofSeconds(4), isRunning, this::compactTable);
   }
 
+  /** Starts jobs that keep replacing a clone, which no other workload uses. */
+  public void startCloning(BooleanSupplier isRunning) {
+    Cloner cloner = new Cloner(node, context);
+    startJob(Duration.ofSeconds(6), isRunning, cloner::cloneTable);
+    startJob(Duration.ofSeconds(6), isRunning, cloner::replaceEntries);
+  }
+
   /** Runs one orphan scan, and returns its report. */
   public CleanupReport scanOrphans() {
     return new OrphanScanner(context, new MaintenanceMetrics()).scan(false);
