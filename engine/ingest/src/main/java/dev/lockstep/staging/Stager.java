@@ -233,10 +233,16 @@ public final class Stager {
   }
 
   private List<StagedFile> stageSlices(WriteDivider divider, List<ColumnBuffer> buffers) {
-    return divider.divideRows(buffers).map(slice -> stageBuffers(divider.order(), slice)).toList();
+    int rowCount = buffers.getFirst().getRowCount();
+    return divider
+        .divideRows(buffers)
+        .map(slice -> stageBuffers(divider.order(), slice, rowCount))
+        .toList();
   }
 
-  private StagedFile stageBuffers(StagingOrder order, List<ColumnBuffer> buffers) {
+  /** A slice is encoded as all {@code writeRowCount} rows would be, which takes fewer bytes. */
+  private StagedFile stageBuffers(
+      StagingOrder order, List<ColumnBuffer> buffers, int writeRowCount) {
     TableSchema schema = order.schema();
     LoadMemory.getCurrent()
         .reserveBytes(
@@ -259,7 +265,7 @@ public final class Stager {
           encoder ->
               encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
-    DataFile file = stageFile(schema, rowCount, /* isFinal= */ false, writer);
+    DataFile file = stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
   }

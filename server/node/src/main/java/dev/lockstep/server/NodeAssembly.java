@@ -27,6 +27,7 @@ import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.membership.ShardOptions;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcSecurity;
@@ -113,7 +114,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,7 +225,7 @@ final class NodeAssembly {
             membership,
             engine.getShardCache(),
             new ClusterDuties(membership, filePusher, rpcClient),
-            isEnabled(Optimization.SHARDS) ? config.tuning().shardBytes() : 0);
+            isEnabled(Optimization.SHARDS) ? config.tuning().shards() : ShardOptions.NONE);
     shards.registerMetrics(metrics);
   }
 
@@ -526,15 +526,12 @@ final class NodeAssembly {
         rpcServer,
         (snapshot, tables) ->
             starvationLimit.runOptionalTask(() -> engine.prefetch(snapshot, tables)));
-    LongAdder receivedFileCount = new LongAdder();
+
     LookupColumnClient.registerHandler(rpcServer, engine::findLookupColumn);
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
     FileReceiver receiver =
         new FileReceiver(
-            (location, content) -> {
-              engine.offerFile(location, content);
-              receivedFileCount.increment();
-            },
+            engine::offerFile,
             table -> engine.isFollowed(table) || duties.compactsTable(table),
             table -> engine.ignoresCompaction(table) && !duties.compactsTable(table),
             shards::findSubscription,
@@ -542,22 +539,7 @@ final class NodeAssembly {
     receiver.register(
         rpcServer,
         (table, files) -> starvationLimit.runOptionalTask(() -> engine.preloadFiles(table, files)));
-    metrics.addCounter(
-        "received_file.bytes",
-        "Bytes of the data files that were pushed to this node",
-        receiver::getReceivedBytes);
-    metrics.addCounter(
-        "received_metadata.bytes",
-        "Bytes of the metadata that was pushed to this node",
-        feed::getReceivedBytes);
-    metrics.addCounter("received_files", "Data files that writers pushed", receivedFileCount::sum);
-    metrics.addCounter(
-        "pushed.bytes", "Files and metadata pushed to owners", pusher::getPushedBytes);
-    metrics.addCounter("dropped_pushes", "Pushes that did not arrive", pusher::getDroppedCount);
-    metrics.addCounter(
-        "direct_barriers",
-        "Latest reads that bypassed another sequencer",
-        feed::getDirectBarrierCount);
+    ComponentMetrics.registerFeed(metrics, feed, receiver, pusher);
     return feed;
   }
 

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.ShardOptions;
 import dev.lockstep.cluster.rpc.RpcSecurity;
-import dev.lockstep.common.MachineMemory;
 import dev.lockstep.common.Zones;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.query.QueryConfig;
@@ -175,10 +175,7 @@ public record NodeConfig(
       Duration slowQueryThreshold,
       long compactedFileBytes,
       long fragmentRowsPerCore,
-      long shardBytes) {
-    /** A node has room for two shards, or for one while it loads another. */
-    public static final long DEFAULT_SHARD_BYTES =
-        MachineMemory.CURRENT.computeResidentBytes(0) / 2;
+      ShardOptions shards) {
 
     private static final long MIN_COMPACTED_FILE_BYTES = 4 << 10;
     private static final long MAX_COMPACTED_FILE_BYTES = 256 << 20;
@@ -189,7 +186,7 @@ public record NodeConfig(
 
     public Tuning {
       disabledOptimizations = Sets.immutableEnumSet(disabledOptimizations);
-      checkArgument(shardBytes >= 0, "shard-size=%s is negative", shardBytes);
+
       checkArgument(
           compactedFileBytes >= MIN_COMPACTED_FILE_BYTES
               && compactedFileBytes <= MAX_COMPACTED_FILE_BYTES,
@@ -207,7 +204,7 @@ public record NodeConfig(
           slowQueryThreshold,
           DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES,
           QueryConfig.FRAGMENT_ROWS_PER_CORE,
-          DEFAULT_SHARD_BYTES);
+          ShardOptions.DEFAULT);
     }
 
     public boolean isEnabled(Optimization optimization) {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.lockstep.cluster.membership.DatasetShards;
 import dev.lockstep.cluster.membership.Membership;
+import dev.lockstep.cluster.membership.ShardOptions;
 import dev.lockstep.cluster.membership.ShardReporter;
 import dev.lockstep.cluster.proto.SubscriptionMessage;
 import dev.lockstep.format.schema.Identifiers;
@@ -28,12 +29,11 @@ final class NodeShards {
           .expireAfterWrite(MAX_SUBSCRIPTION_AGE)
           .build(this::createSubscription);
 
-  /** With {@code shardBytes} 0, the node samples no writes and owns no shard. */
-  NodeShards(Membership membership, ShardCache cache, ClusterDuties duties, long shardBytes) {
+  NodeShards(Membership membership, ShardCache cache, ClusterDuties duties, ShardOptions options) {
     this.membership = membership;
     this.cache = cache;
     this.duties = duties;
-    membership.getShardReporter().setShardBytes(shardBytes);
+    membership.getShardReporter().setOptions(options);
     cache.setShardFinder(
         dataset -> membership.getView().findAssignment(dataset, membership.getSelf()).orElse(null));
   }
@@ -69,7 +69,7 @@ final class NodeShards {
     return new WriteLayout(
         shards == null ? null : shards.key(),
         shards == null ? List.of() : shards.listSplitPoints(),
-        reporter.getShardBytes() == 0 ? 0 : membership.getView().getShardBytes(),
+        reporter.getOptions().shardBytes() == 0 ? 0 : membership.getView().getShardBytes(),
         sample -> reporter.recordSample(dataset, sample));
   }
 

@@ -3,6 +3,7 @@ package dev.lockstep.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.ShardOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,7 @@ class FragmentedQueryTest {
             Duration.ofMinutes(1),
             /* compactedFileBytes= */ 1 << 20,
             /* fragmentRowsPerCore= */ 20,
-            NodeConfig.Tuning.DEFAULT_SHARD_BYTES));
+            ShardOptions.DEFAULT));
     gateway = cluster.startNode(Duty.INGEST, Duty.SEQUENCER);
     nodes = Stream.generate(() -> cluster.startNode(Duty.QUERY)).limit(4).toList();
     TestCluster.waitForMembers(

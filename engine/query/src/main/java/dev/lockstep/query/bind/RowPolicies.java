@@ -15,17 +15,17 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Applies the latest policies to a table of any version, for one statement of a tenant. */
-final class RowPolicies {
+public final class RowPolicies {
   private final Map<String, String> claims;
   private final Supplier<Snapshot> latest;
 
-  RowPolicies(Tenant tenant) {
+  public RowPolicies(Tenant tenant) {
     this.claims = tenant.claims();
     this.latest = Suppliers.memoize(tenant.latestSnapshot()::get);
   }
 
   /** Returns the rows that any policy allows, or empty if no policy applies to {@code table}. */
-  Optional<Filter> findRowFilter(Table table) {
+  public Optional<Filter> findRowFilter(Table table) {
     Successor successor = Successor.findSuccessor(latest.get(), table).orElse(null);
     if (successor == null) {
       return Optional.empty();

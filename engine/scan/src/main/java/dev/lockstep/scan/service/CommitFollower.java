@@ -160,7 +160,7 @@ final class CommitFollower {
           || table.getContentVersion() > base.view().getTable().getContentVersion()) {
         TableView view = watch.openView(index, table);
         List<ScanEntry> newEntries = view.listEntriesAfter(base.view(), base.version());
-        if (watch.isDivided()) {
+        if (!watch.findShard().isWhole()) {
           // A shard gets its own slices of the commits, and never reads the others.
           newEntries = newEntries.stream().filter(entry -> !entry.getEntry().isBacklog()).toList();
         }
@@ -178,7 +178,8 @@ final class CommitFollower {
       List<FileRange> ranges = new ArrayList<>();
       long rowCount = 0;
       for (ScanEntry entry : Iterables.filter(update.newEntries(), ScanEntry::hasFile)) {
-        if (!store.containsWholeFile(entry.getFile().location()) && !update.watch().isDivided()) {
+        if (!store.containsWholeFile(entry.getFile().location())
+            && update.watch().findShard().isWhole()) {
           ranges.addAll(store.selectRemoteRanges(context, entry.getHandle().listRequiredRanges()));
         }
         rowCount += entry.getRowCount();

@@ -1,7 +1,10 @@
 package dev.lockstep.scan.service;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.common.Futures;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.scan.ScanContext;
@@ -11,10 +14,12 @@ import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.Segment;
+import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.table.DeletionVectors;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +38,7 @@ final class TablePreparer {
 
   private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
+  private static final int MAX_PREPARED_SHARD_FILES = 256;
 
   /** In a larger keyed table, comparing each commit with all segments costs more than it saves. */
   private static final long MAX_COMPARED_ROW_COUNT = 4_000_000;
@@ -51,12 +57,14 @@ final class TablePreparer {
   private final FileStore store;
   private final TableWatch watch;
   private final TableView view;
+  private final TableShard shard;
 
   TablePreparer(ScanContext context, FileStore store, TableWatch watch, TableView view) {
     this.context = context;
     this.store = store;
     this.watch = watch;
     this.view = view;
+    this.shard = watch.findShard();
   }
 
   /**
@@ -73,7 +81,7 @@ final class TablePreparer {
       view.visitCachedEntries(entry -> liveIds.add(entry.getEntry().id()));
       deferred.removeIf(entry -> !liveIds.contains(entry.getEntry().id()));
     }
-    if (!watch.isDivided()) {
+    if (shard.isWhole()) {
       new DeletionVectors(context, view).followCommit();
     }
     if (canDefer(deferred)) {
@@ -99,7 +107,7 @@ final class TablePreparer {
   /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */
   private void prepareEntries(List<ScanEntry> entries) {
     decodeEntries(entries);
-    if (view.mayHaveDeletedRows() && !watch.isDivided() && !isLargeKeyedTable()) {
+    if (view.mayHaveDeletedRows() && shard.isWhole() && !isLargeKeyedTable()) {
       DeletionVectors deletions = new DeletionVectors(context, view);
       view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
       deletions.releaseMemory();
@@ -149,11 +157,14 @@ final class TablePreparer {
    * each tenant would fetch and decode its row groups.
    */
   void prepareSmallTable() {
+    if (!shard.isWhole()) {
+      prepareViewsOfShard();
+      return;
+    }
     CacheBudget budget = store.getMemoryBudget();
     long byteCount =
         view.getRowCount() * watch.listUsedColumns(view.getSchema()).size() * TYPICAL_VALUE_BYTES;
     if (byteCount > 0
-        && !watch.isDivided()
         && byteCount <= (budget.getCapacityBytes() - budget.getUsedBytes()) / SMALL_TABLE_DIVISOR) {
       List<ScanEntry> entries = view.listDataEntries();
       store.loadRanges(
@@ -163,6 +174,17 @@ final class TablePreparer {
               .toList());
       prepareEntries(entries);
     }
+  }
+
+  /** A shard's recent rows are resident, so only its views need files. The newest go first. */
+  private void prepareViewsOfShard() {
+    decodeFiles(
+        view.listMatchingEntries(shard.toFilter()).stream()
+            .filter(entry -> !entry.getEntry().isDelete() && !entry.getEntry().isBacklog())
+            .sorted(Comparator.comparingLong(entry -> -entry.getEntry().id()))
+            .limit(MAX_PREPARED_SHARD_FILES)
+            .map(ScanEntry::getHandle)
+            .toList());
   }
 
   private static void extendDeletionVectors(DeletionVectors deletions, ScanEntry entry) {
@@ -179,14 +201,19 @@ final class TablePreparer {
     Map<TableSchema, List<FileHandle>> partialsBySchema = new HashMap<>();
     List<FileRange> ranges = new ArrayList<>();
     List<FileHandle> decodedFiles = new ArrayList<>();
-    boolean isDivided = watch.isDivided();
-    for (FileHandle file : files) {
-      // A new deletion vector is no reason to read a file that no scan has, and most rows of a
-      // merged file belong to other shards.
-      if (isColdHistory(file.getFile())) {
-        ranges.addAll(store.selectRemoteRanges(context, file.listRequiredRanges()));
-      } else if (!isDivided
-          && (!file.getFile().hasDeletionVector() || file.peekSegments() != null)) {
+    Filter keys = shard.toFilter();
+    for (FileHandle file :
+        Iterables.filter(files, file -> keys.mayMatch(file.getFile().bounds()))) {
+      // A shard has received the rows before, and reads them again only for a view.
+      boolean isRead =
+          shard.isWhole() ? !isColdHistory(file.getFile()) : watch.lacksUsedPartial(file.getFile());
+      if (!isRead) {
+        // A small file has no separate footer.
+        if (shard.isWhole() || file.getFile().location().tail() != null) {
+          ranges.addAll(store.selectRemoteRanges(context, file.listRequiredRanges()));
+        }
+      } else if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
+        // A new deletion vector is no reason to read a file that no scan has.
         ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
         decodedFiles.add(file);
       }
@@ -241,11 +268,16 @@ final class TablePreparer {
       List<ColumnRef> columns,
       Consumer<Segment> decoder) {
     long remainingBytes = store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
+    Filter keys = schema.findColumn(shard.columnId()).isPresent() ? shard.toFilter() : Filter.all();
+    CompiledFilter compiledKeys = view.compileFilter(keys);
     for (FileHandle file : files) {
       long byteCount = file.getFile().rowCount() * columns.size() * TYPICAL_VALUE_BYTES;
       if (byteCount > 0 && byteCount <= remainingBytes) {
         remainingBytes -= byteCount;
-        List<Segment> segments = file.loadSegments(context, schema.columns());
+        List<Segment> segments =
+            file.loadSegments(context, schema.columns()).stream()
+                .filter(compiledKeys::mayMatch)
+                .toList();
         if (file.getFile().location().tail() != null) {
           store.loadRanges(
               context,

@@ -4,7 +4,9 @@ import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.ScanRequest;
@@ -81,9 +83,9 @@ final class TableWatch {
     return latest.getTable().getId();
   }
 
-  /** Returns whether the node holds only some keys of the table. */
-  boolean isDivided() {
-    return !localShards.findShard(latest.getTable()).isWhole();
+  /** Returns the rows of the table that this node holds. */
+  TableShard findShard() {
+    return localShards.findShard(latest.getTable());
   }
 
   boolean isIdle() {
@@ -128,6 +130,13 @@ final class TableWatch {
   @Nullable TableSchema findUsedRollupSchema(long rollupId) {
     RollupUse use = rollupUses.get(rollupId);
     return use == null || clock.hasElapsed(use.lastUseNanos(), MAX_IDLE_TIME) ? null : use.schema();
+  }
+
+  /** Returns whether a recent scan of a view would read the rows of {@code file} themselves. */
+  boolean lacksUsedPartial(DataFile file) {
+    return rollupUses.keySet().stream()
+        .filter(rollupId -> findUsedRollupSchema(rollupId) != null)
+        .anyMatch(rollupId -> file.findPartial(rollupId).map(PartialAggregate::file).isEmpty());
   }
 
   /** Returns about the fraction of newly committed files that a scan reads. */

@@ -12,6 +12,7 @@ import dev.lockstep.cli.option.ByteSizeConverter;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.cluster.membership.ShardOptions;
 import dev.lockstep.cluster.rpc.RpcSecurity;
 import dev.lockstep.commit.warehouse.VersionMarker;
 import dev.lockstep.common.TlsFiles;
@@ -178,7 +179,14 @@ public final class NodeCommand implements Callable<Integer> {
       converter = ByteSizeConverter.class,
       description =
           "The recent rows of a dataset, as resident memory, above which it is divided among query nodes. Default: half of the memory for resident tables.")
-  private long shardBytes = NodeConfig.Tuning.DEFAULT_SHARD_BYTES;
+  private long shardBytes = ShardOptions.DEFAULT.shardBytes();
+
+  @Option(
+      names = "--shard-key",
+      paramLabel = "COLUMN",
+      description =
+          "Divide datasets by this column, if they have it. Give all nodes the same. Default: the column that most queries fix.")
+  private String shardKeyName = "";
 
   @Option(
       names = "--disable",
@@ -271,7 +279,7 @@ public final class NodeCommand implements Callable<Integer> {
             slowQueryThreshold,
             compactedFileBytes,
             fragmentRowsPerCore,
-            shardBytes),
+            new ShardOptions(shardBytes, shardKeyName)),
         confirmedTime,
         zone);
   }

@@ -36,6 +36,7 @@ public final class FileReceiver {
   private final Predicate<TableName> ignoresOutputs;
   private final Function<String, Optional<SubscriptionMessage>> subscriptions;
   private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder receivedFileCount = new LongAdder();
   private final MonotonicClock clock;
   private final Cache<TableName, Long> acceptedAtNanos =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(ACCEPTANCE_PERIOD).build();
@@ -80,6 +81,10 @@ public final class FileReceiver {
         });
   }
 
+  public long getReceivedFileCount() {
+    return receivedFileCount.sum();
+  }
+
   /** Returns the size of all pushes of files that have arrived. */
   public long getReceivedBytes() {
     return receivedBytes.sum();
@@ -93,6 +98,7 @@ public final class FileReceiver {
       if (isDeclined(table) || (request.getAreOutputs() && ignoresOutputs.test(table))) {
         response.addDeclinedTables(file.getTable());
       } else {
+        receivedFileCount.increment();
         byte[] content = file.getContent().toByteArray();
         cache.accept(
             new FileLocation(

@@ -368,7 +368,7 @@ public final class Membership implements AutoCloseable {
     ByteString value =
         self.toMessage(isStandby).toBuilder()
             .setImpaired(isImpaired || isSlow)
-            .setShardBytes(shardReporter.getShardBytes())
+            .setShardBytes(shardReporter.getOptions().shardBytes())
             .setFormatVersion(FormatVersion.CURRENT)
             .setSupportedFeatures(FeatureSet.SUPPORTED.bits())
             .build()

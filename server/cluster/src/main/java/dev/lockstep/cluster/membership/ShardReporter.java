@@ -18,20 +18,19 @@ public final class ShardReporter {
   private final String nodeName;
   private final Map<String, Long> warmGenerations = new ConcurrentHashMap<>();
   private ShardReportMessage.Builder report = ShardReportMessage.newBuilder();
-  private volatile long shardBytes;
+  private volatile ShardOptions options = ShardOptions.NONE;
 
   ShardReporter(String nodeName) {
     this.nodeName = nodeName;
   }
 
-  /** Sets the size of the shards that this node is to hold. Call it before the node joins. */
-  public void setShardBytes(long byteCount) {
-    shardBytes = byteCount;
+  /** Call it before the node joins. */
+  public void setOptions(ShardOptions newOptions) {
+    options = newOptions;
   }
 
-  /** Returns 0 if this node holds no shards. */
-  public long getShardBytes() {
-    return shardBytes;
+  public ShardOptions getOptions() {
+    return options;
   }
 
   public synchronized void recordSample(String dataset, KeySample sample) {

@@ -1,6 +1,9 @@
 package dev.lockstep.server.metrics;
 
+import dev.lockstep.cluster.feed.FeedFollower;
 import dev.lockstep.cluster.feed.FeedPublisher;
+import dev.lockstep.cluster.feed.FileReceiver;
+import dev.lockstep.cluster.feed.Pusher;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.runtime.SlownessDetector;
@@ -235,5 +238,26 @@ public final class ComponentMetrics {
         "Requests that got no core",
         () ->
             queue.getRefusalCount() + requestQueue.getRefusalCount() + scheduler.getRefusalCount());
+  }
+
+  public static void registerFeed(
+      NodeMetrics metrics, FeedFollower feed, FileReceiver receiver, Pusher pusher) {
+    metrics.addCounter(
+        "received_file.bytes",
+        "Bytes of the data files that were pushed to this node",
+        receiver::getReceivedBytes);
+    metrics.addCounter(
+        "received_metadata.bytes",
+        "Bytes of the metadata that was pushed to this node",
+        feed::getReceivedBytes);
+    metrics.addCounter(
+        "received_files", "Data files that writers pushed", receiver::getReceivedFileCount);
+    metrics.addCounter(
+        "pushed.bytes", "Files and metadata pushed to owners", pusher::getPushedBytes);
+    metrics.addCounter("dropped_pushes", "Pushes that did not arrive", pusher::getDroppedCount);
+    metrics.addCounter(
+        "direct_barriers",
+        "Latest reads that bypassed another sequencer",
+        feed::getDirectBarrierCount);
   }
 }

@@ -429,7 +429,7 @@ final class LocalPage implements PageSource {
 
       if (statementIndex == request.statements().size() && hasClient()) {
         executor.keyVoter.recordPage(
-            datasets.getFirst(), caller.principal().grants().claims(), request, scans);
+            datasets.getFirst(), requireNonNull(context).accessPolicy(), request, scans);
       }
       if (statementIndex == request.statements().size()
           && cpuTime.compareTo(MAX_SAMPLED_CPU_TIME) < 0) {

@@ -3,11 +3,15 @@ package dev.lockstep.server.query;
 import dev.lockstep.cluster.membership.ShardReporter;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.shard.ShardKey;
+import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.query.Tenant;
+import dev.lockstep.query.bind.RowPolicies;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -32,24 +36,53 @@ final class ShardKeyVoter {
   }
 
   void recordPage(
-      String dataset, Map<String, String> claims, QueryRequest request, List<TableScan> scans) {
+      String dataset, AccessPolicy access, QueryRequest request, List<TableScan> scans) {
     if (scans.isEmpty() || !CLOCK.hasElapsed(lastSampleNanos, SAMPLE_INTERVAL)) {
       return;
     }
     lastSampleNanos = CLOCK.getNanos();
+    List<TableScan> ownScans =
+        scans.stream()
+            .filter(scan -> Identifiers.normalize(scan.name().dataset()).equals(dataset))
+            .map(scan -> addRowFilter(scan, access))
+            .toList();
+    Map<String, String> claims = access.findTenant().map(Tenant::claims).orElse(Map.of());
+    String keyName = reporter.getOptions().keyName();
+    Optional<Vote> configured =
+        ownScans.stream()
+            .flatMap(
+                scan ->
+                    scan
+                        .table()
+                        .getSchema()
+                        .findColumn(keyName)
+                        .flatMap(ShardKey::fromColumn)
+                        .stream())
+            .findFirst()
+            .map(key -> new Vote(key, ""));
     // A claim names the tenant, while a statement may fix further columns.
-    scans.stream()
-        .filter(scan -> Identifiers.normalize(scan.name().dataset()).equals(dataset))
+    ownScans.stream()
         .flatMap(
             scan ->
                 scan.filter().getColumnIds().stream()
                     .sorted()
                     .flatMap(columnId -> scan.table().getSchema().findColumn(columnId).stream())
                     .flatMap(column -> createVote(scan, column, claims, request).stream()))
+        .filter(vote -> configured.isEmpty() || vote.key.equals(configured.get().key))
         .min(Comparator.comparing(vote -> vote.claim.isEmpty()))
+        .or(() -> configured)
         .ifPresentOrElse(
             vote -> reporter.recordVote(dataset, vote.key, vote.claim),
             () -> reporter.recordVote(dataset, null, ""));
+  }
+
+  private static TableScan addRowFilter(TableScan scan, AccessPolicy access) {
+    Filter rows =
+        access
+            .findTenant()
+            .flatMap(tenant -> new RowPolicies(tenant).findRowFilter(scan.table()))
+            .orElse(Filter.all());
+    return new TableScan(scan.name(), scan.table(), Filter.and(List.of(rows, scan.filter())));
   }
 
   private static Optional<Vote> createVote(
