@@ -16,7 +16,7 @@ import pytest
 
 ROOT = Path(__file__).parents[3]
 README = ROOT / "README.md"
-GETTING_STARTED = ROOT / "docs" / "getting-started.md"
+GETTING_STARTED = ROOT / "docs" / "start" / "getting-started.md"
 COMMAND_TIMEOUT_S = 600
 EXAMPLE_PATTERN = re.compile(
     r"^```(?P<language>\w+) tested\n(?P<code>.*?)^```\n(\n```text output\n(?P<output>.*?)^```$)?",
@@ -134,7 +134,7 @@ class TestManual:
         "page",
         [
             pytest.param(page, id=page.name)
-            for page in sorted(ROOT.glob("docs/*.md"))
+            for page in sorted(ROOT.glob("docs/**/*.md"), key=lambda page: page.name)
             if page != GETTING_STARTED and read_examples(page)
         ],
     )
@@ -156,7 +156,7 @@ def is_valid_link(page: Path, link: str) -> bool:
 def test_links_name_existing_files_and_headings() -> None:
     broken_links = [
         f"{page.name}: {link}"
-        for page in (*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("testing/*/*.md"))
+        for page in (*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("testing/*/*.md"))
         for link in re.findall(r"\]\((?!https?:)([^)]+)", page.read_text())
         if not is_valid_link(page, link)
     ]

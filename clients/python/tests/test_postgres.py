@@ -24,7 +24,7 @@ import lockstep
 
 ROOT = Path(__file__).parents[3]
 LAUNCHER = ROOT / "bin" / "lockstep"
-MANUAL = (ROOT / "docs" / "postgresql.md").read_text()
+MANUAL = (ROOT / "docs" / "guides" / "postgresql.md").read_text()
 PANEL_SQL = """
     SELECT date_trunc('hour', ts) AS hour, count(*), max(speed) FROM events
     WHERE customer_id = ANY(%s) AND ts >= %s::timestamptz - %s GROUP BY 1 ORDER BY 1"""

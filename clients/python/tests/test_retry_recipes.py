@@ -135,7 +135,8 @@ def create_reader() -> Any:
 
 
 def load_function(page: str, name: str) -> Any:
-    (code,) = re.findall(rf"^def {name}\(.*?\n\n", (ROOT / "docs" / page).read_text(), re.M | re.S)
+    text = (ROOT / "docs" / "guides" / page).read_text()
+    (code,) = re.findall(rf"^def {name}\(.*?\n\n", text, re.M | re.S)
     names: dict[str, Any] = {"lockstep": lockstep, "psycopg": psycopg}
     exec(code, names)
     return names[name]

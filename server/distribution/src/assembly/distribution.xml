@@ -10,6 +10,9 @@
         <include>KNOWN_ISSUES.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/src/**</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
@@ -18,6 +21,7 @@
         <include>bin/*.sh</include>
       </includes>
       <excludes>
+        <exclude>**/__pycache__/**</exclude>
         <exclude>**/target/**</exclude>
         <exclude>examples/kafka/run*</exclude>
       </excludes>
@@ -36,6 +40,17 @@
       <source>../../bin/lockstep</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>src/assembly/install-java-client</source>
+      <outputDirectory>clients/java</outputDirectory>
+      <destName>install</destName>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>../../pom.xml</source>
+      <outputDirectory>clients/java</outputDirectory>
+      <destName>lockstep-parent.pom</destName>
     </file>
   </files>
   <dependencySets>

@@ -39,6 +39,7 @@ class OperationsApiTest extends SingleNodeTest {
     }
 
     assertThat(cluster.getNode(0).getRoutes())
+        .filteredOn(route -> !route.template().startsWith("/ui/"))
         .map(route -> "%s %s %s".formatted(route.method(), route.template(), route.requiresToken()))
         .containsExactlyInAnyOrderElementsOf(documented);
     assertThat(OpenApiDocument.ROOT.at("/components/schemas/Error/properties/code/enum"))
@@ -74,6 +75,18 @@ class OperationsApiTest extends SingleNodeTest {
   void answersUnknownOperationsWithJsonErrors() {
     assertThat(client.get("/v1/missing").getStatus()).isEqualTo(404);
     assertThat(client.get("/v1/query").getStatus()).isEqualTo(405);
+  }
+
+  @Test
+  void servesOnlyTheFilesOfTheConsole() {
+    TestClient anonymous = client.withToken("");
+
+    assertThat(anonymous.get("/ui").getHeader("Content-Security-Policy"))
+        .contains("default-src 'none'");
+    assertThat(anonymous.get("/ui/main.js").getHeader("Content-Type")).startsWith("text/javascript");
+    for (String name : List.of("missing.js", "rows.d.ts", "..%2Fopenapi.yaml")) {
+      assertThat(anonymous.get("/ui/" + name).getStatus()).isEqualTo(404);
+    }
   }
 
   @Test

@@ -26,7 +26,6 @@ final class CpuTimer {
   private final long[] timespec = new long[2];
   private boolean isRunning;
   private long carrierId;
-  private long startNanos;
   private long startCpuNanos;
 
   /** A critical call may write to the heap, and cannot be moved to another carrier. */
@@ -37,31 +36,22 @@ final class CpuTimer {
         linker.defaultLookup().findOrThrow(name), descriptor, Linker.Option.critical(true));
   }
 
-  void start(long nowNanos) {
+  void start() {
     isRunning = true;
-    startNanos = nowNanos;
     carrierId = readCarrierId();
     startCpuNanos = readCpuNanos();
   }
 
-  /** Forgets the time since {@link #start}, which has included a wait. */
+  /** Forgets the time since {@link #start}, in which other threads may have used the carrier. */
   void discard() {
     isRunning = false;
   }
 
-  /**
-   * Returns the part of the time since {@link #start} in which the thread did not run. A thread
-   * that has changed its carrier has waited for a lock, so all of that time counts.
-   */
-  long stop(long nowNanos) {
-    if (!isRunning) {
-      return 0;
-    }
+  /** Returns the CPU time since {@link #start}, or {@code estimateNanos} if that is unknown. */
+  long stop(long estimateNanos) {
+    boolean isKnown = isRunning && readCarrierId() == carrierId;
     isRunning = false;
-    long elapsedNanos = nowNanos - startNanos;
-    return readCarrierId() == carrierId
-        ? Math.max(0, elapsedNanos - (readCpuNanos() - startCpuNanos))
-        : elapsedNanos;
+    return isKnown ? readCpuNanos() - startCpuNanos : estimateNanos;
   }
 
   boolean isRunning() {

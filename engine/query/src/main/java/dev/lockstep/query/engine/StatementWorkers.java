@@ -25,8 +25,8 @@ final class StatementWorkers implements Workers {
 
   private static final int QUANTA_PER_CPU_SAMPLE = 8;
 
-  /** A shorter statement never reads the CPU clock. */
-  private static final long OWNER_SAMPLE_NANOS = 1_000_000;
+  /** The CPU clock is read about this often, and never by a shorter statement. */
+  private static final long MIN_MEASURED_NANOS = 1_000_000;
 
   private static final ScopedValue<Worker> CURRENT = ScopedValue.newInstance();
 
@@ -36,7 +36,17 @@ final class StatementWorkers implements Workers {
     long startNanos = System.nanoTime();
 
     final CpuTimer cpuTimer = new CpuTimer();
-    int quantumCount;
+    long lastCpuNanos = Long.MAX_VALUE;
+    int unmeasuredCount;
+
+    /** Measures each long quantum, and takes one short quantum for the following ones. */
+    void startQuantum() {
+      startNanos = System.nanoTime();
+      if (lastCpuNanos >= MIN_MEASURED_NANOS || ++unmeasuredCount == QUANTA_PER_CPU_SAMPLE) {
+        unmeasuredCount = 0;
+        cpuTimer.start();
+      }
+    }
 
     StatementWorkers getStatement() {
       return StatementWorkers.this;
@@ -44,9 +54,11 @@ final class StatementWorkers implements Workers {
 
     void chargeTime(long nowNanos) {
       long nanos = Math.max(0, nowNanos - startNanos);
-      usedNanos.addAndGet(nanos);
       tenant.addUsedNanos(nanos);
-      stalledNanos.addAndGet(QUANTA_PER_CPU_SAMPLE * cpuTimer.stop(nowNanos));
+      boolean isMeasured = cpuTimer.isRunning();
+      long cpuNanos = Math.min(nanos, cpuTimer.stop(lastCpuNanos));
+      workerCpuNanos.addAndGet(cpuNanos);
+      lastCpuNanos = isMeasured ? cpuNanos : lastCpuNanos;
       startNanos = nowNanos;
     }
   }
@@ -56,13 +68,13 @@ final class StatementWorkers implements Workers {
   private final AtomicInteger workerCount = new AtomicInteger();
   private final AtomicInteger unpausedCount = new AtomicInteger();
   private final Queue<Thread> pausedThreads = new ConcurrentLinkedQueue<>();
-  private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong workerCpuNanos = new AtomicLong();
   private volatile CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final long creationNanos = System.nanoTime();
   private volatile boolean hasStartedWorker;
   private volatile boolean isOwnerWaiting;
 
-  /** The time in which the owner or a worker seemed to run, but had no core. */
+  /** The time in which the statement's own thread seemed to run, but had no core. */
   private final AtomicLong stalledNanos = new AtomicLong();
 
   // Confined to the statement's own thread.
@@ -108,6 +120,7 @@ final class StatementWorkers implements Workers {
 
   private void runWorker(Runnable task) {
     Worker worker = new Worker();
+    worker.startQuantum();
     try {
       ScopedValue.where(CURRENT, worker).run(task);
     } catch (RuntimeException | Error e) {
@@ -126,7 +139,7 @@ final class StatementWorkers implements Workers {
     long startNanos = System.nanoTime();
     boolean isOwner = findCurrentWorker() == null;
     if (isOwner) {
-      stalledNanos.addAndGet(ownerTimer.stop(startNanos));
+      stopOwnerTimer(startNanos);
     }
     isOwnerWaiting = true;
     LockSupport.unpark(pausedThreads.poll());
@@ -138,7 +151,7 @@ final class StatementWorkers implements Workers {
     } finally {
       isOwnerWaiting = false;
       if (isOwner) {
-        stalledNanos.addAndGet(System.nanoTime() - startNanos);
+        stalledNanos.addAndGet(System.nanoTime() - startNanos); 
       }
     }
   }
@@ -177,10 +190,7 @@ final class StatementWorkers implements Workers {
       if (!pauseIfOverLimit()) {
         Thread.yield();
       }
-      worker.startNanos = System.nanoTime();
-      if (++worker.quantumCount % QUANTA_PER_CPU_SAMPLE == 0) {
-        worker.cpuTimer.start(worker.startNanos);
-      }
+      worker.startQuantum();
     }
   }
 
@@ -209,10 +219,17 @@ final class StatementWorkers implements Workers {
   /** Call it at each checkpoint of the statement's own thread. */
   void sampleOwnerCpu(long nowNanos) {
     boolean isPaused = !ownerTimer.isRunning() && ownerSampleNanos != creationNanos;
-    if (isPaused || nowNanos - ownerSampleNanos >= OWNER_SAMPLE_NANOS) {
-      stalledNanos.addAndGet(ownerTimer.stop(nowNanos));
-      ownerTimer.start(nowNanos);
+    if (isPaused || nowNanos - ownerSampleNanos >= MIN_MEASURED_NANOS) {
+      stopOwnerTimer(nowNanos);
+      ownerTimer.start();
       ownerSampleNanos = nowNanos;
+    }
+  }
+
+  private void stopOwnerTimer(long nowNanos) {
+    if (ownerTimer.isRunning()) {
+      // On another carrier, the thread has waited for a lock.
+      stalledNanos.addAndGet(Math.max(0, nowNanos - ownerSampleNanos - ownerTimer.stop(0)));
     }
   }
 
@@ -223,6 +240,6 @@ final class StatementWorkers implements Workers {
 
   /** Returns the CPU time of all threads, given the execution time of the statement's own. */
   long computeCpuNanos(long ownerNanos) {
-    return Math.max(0, ownerNanos + usedNanos.get() - stalledNanos.get());
+    return Math.max(0, ownerNanos - stalledNanos.get()) + workerCpuNanos.get();
   }
 }

@@ -40,7 +40,10 @@ public enum LiveTable {
       last_commit_version BIGINT, last_commit_time TIMESTAMPTZ, stored_row_count BIGINT,
       stored_bytes BIGINT, file_count BIGINT, deleted_row_count BIGINT,
       pending_delete_count BIGINT"""),
-  SHARDS("dataset VARCHAR, node VARCHAR, state VARCHAR, dataset_query_cores DOUBLE"),
+  SHARDS(
+      """
+      dataset VARCHAR, key_column VARCHAR, start_key VARCHAR, end_key VARCHAR, node VARCHAR,
+      state VARCHAR, dataset_query_cores DOUBLE"""),
   MAINTENANCE_JOBS(
       """
       node VARCHAR, kind VARCHAR, table_schema VARCHAR, table_name VARCHAR,

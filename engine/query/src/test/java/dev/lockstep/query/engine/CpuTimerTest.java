@@ -7,31 +7,31 @@ import java.lang.management.ThreadMXBean;
 import org.junit.jupiter.api.Test;
 
 class CpuTimerTest {
-  private static final long HOUR_NANOS = 3_600_000_000_000L;
+  private static final long ESTIMATE_NANOS = 7;
   private static final long WORK_NANOS = 20_000_000;
 
   private final CpuTimer timer = new CpuTimer();
 
   @Test
-  void subtractsTheCpuTimeOfTheThreadFromTheElapsedTime() {
+  void measuresTheCpuTimeOfTheThread() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long outerStartNanos = threads.getCurrentThreadCpuTime();
-    timer.start(0);
+    timer.start();
     long innerStartNanos = threads.getCurrentThreadCpuTime();
     while (threads.getCurrentThreadCpuTime() - innerStartNanos < WORK_NANOS) {
       Thread.onSpinWait();
     }
 
-    long cpuNanos = HOUR_NANOS - timer.stop(HOUR_NANOS);
+    long cpuNanos = timer.stop(ESTIMATE_NANOS);
 
     assertThat(cpuNanos).isBetween(WORK_NANOS, threads.getCurrentThreadCpuTime() - outerStartNanos);
   }
 
   @Test
-  void reportsNothingForADiscardedInterval() {
-    timer.start(0);
+  void returnsTheEstimateForADiscardedInterval() {
+    timer.start();
     timer.discard();
 
-    assertThat(timer.stop(HOUR_NANOS)).isZero();
+    assertThat(timer.stop(ESTIMATE_NANOS)).isEqualTo(ESTIMATE_NANOS);
   }
 }

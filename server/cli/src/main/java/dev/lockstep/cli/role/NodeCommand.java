@@ -152,7 +152,7 @@ public final class NodeCommand implements Callable<Integer> {
       description = "DuckDB's memory, in addition to the Java heap.")
   private long queryMemoryBytes;
 
-  @Option(names = "--query-threads", description = "The cores that queries may use.")
+  @Option(names = "--query-threads", description = "The cores that queries may use. Default: all.")
   private int queryThreadCount = Runtime.getRuntime().availableProcessors();
 
   @Option(

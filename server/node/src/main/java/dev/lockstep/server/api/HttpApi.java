@@ -18,6 +18,7 @@ public final class HttpApi {
             new HistoryApi(services).getRoutes(),
             new BackupApi(services.backups()).getRoutes(),
             new UsageApi(services).getRoutes(),
+            ConsoleFiles.createRoutes(),
             new SystemTableApi(services).getRoutes(),
             new MaintenanceApi(services.maintenance(), services.engine(), services.tokens())
                 .getRoutes(),

@@ -58,13 +58,14 @@ final class SystemTableApi {
   private List<List<@Nullable Object>> readRows(Exchange exchange, LiveTable table) {
     SystemTables tables = services.systemTables();
     Principal principal = exchange.getPrincipal();
+    Instant startTime = Instant.ofEpochMilli(exchange.findLongParameter("start_ms").orElse(0L));
     Optional<Long> slowestCount = exchange.findLongParameter("slowest");
     if (table == LiveTable.QUERY_LOG && slowestCount.isPresent()) {
-      return tables.readSlowestQueries(principal, Ints.saturatedCast(slowestCount.get()));
+      return tables.readSlowestQueries(principal, startTime, Ints.saturatedCast(slowestCount.get()));
     }
     if (table == LiveTable.REQUEST_HISTORY) {
       return tables.readRequestHistory(
-          principal, Instant.ofEpochMilli(exchange.findLongParameter("start_ms").orElse(0L)));
+          principal, startTime);
     }
     // The nodes must be listed even while no version can be confirmed.
     long version =

@@ -117,9 +117,10 @@ public final class QueryLog implements AutoCloseable {
         .toList();
   }
 
-  public List<List<@Nullable Object>> listSlowestRows(Principal reader, int maxRowCount) {
+  public List<List<@Nullable Object>> listSlowestRows(Principal reader, Instant startTime, int maxRowCount) {
     return Stream.of(fastRing, slowRing)
         .flatMap(ring -> ring.streamVisible(reader))
+        .filter(entry -> entry.endMillis >= startTime.toEpochMilli())
         .sorted(Comparator.comparingLong(entry -> -entry.statement.elapsedNanos()))
         .limit(maxRowCount)
         .map(this::toRow)

@@ -35,15 +35,16 @@ public record NodeRows(
   List<List<@Nullable Object>> readRows(NodeRowsRequest request) {
     Principal principal =
         new Principal(request.getTokenId(), Grants.fromMessage(request.getGrants()));
+    Instant startTime = Instant.ofEpochMilli(request.getStartMillis());
     return switch (LiveTable.valueOf(request.getTable())) {
       case QUERY_LOG ->
           request.getSelectsSlowest()
-              ? queryLog.listSlowestRows(principal, request.getMaxRowCount())
+              ? queryLog.listSlowestRows(principal, startTime, request.getMaxRowCount())
               : queryLog.listRows(principal, request.getMaxRowCount());
       case NODES -> List.of(describeNode());
       case REQUEST_HISTORY ->
           MergedHistory.listNodeRows(
-              metrics.getHistory(), Instant.ofEpochMilli(request.getStartMillis()));
+              metrics.getHistory(), startTime);
       case MAINTENANCE_JOBS -> listJobs(principal.grants());
       case COMMITS, TABLE_STORAGE, SHARDS ->
           throw new IllegalArgumentException("a node has no rows of table=" + request.getTable());

@@ -58,7 +58,7 @@ public final class SystemTables {
       case REQUEST_HISTORY -> readRequestHistory(principal, Instant.EPOCH);
       case MAINTENANCE_JOBS -> clusterRows.readJobs(principal);
       case COMMITS -> readCommits(grants, selection.version());
-      case SHARDS -> readShards(listDatasets(grants, selection));
+      case SHARDS -> ShardRows.listRows(membership.getView(), membership.readLoads(), listDatasets(grants, selection));
       case TABLE_STORAGE ->
           storage.readRows(
               listDatasets(grants, selection).stream().filter(selection.datasetFilter()).toList(),
@@ -72,8 +72,8 @@ public final class SystemTables {
   }
 
   /** Returns the rows of {@link LiveTable#QUERY_LOG} with the greatest elapsed time. */
-  public List<List<@Nullable Object>> readSlowestQueries(Principal principal, int maxRowCount) {
-    return clusterRows.readSlowestQueries(principal, maxRowCount);
+  public List<List<@Nullable Object>> readSlowestQueries(Principal principal, Instant startTime, int maxRowCount) {
+    return clusterRows.readSlowestQueries(principal, startTime, maxRowCount);
   }
 
   private List<String> listDatasets(Grants grants, LiveRows.Selection selection) {
@@ -105,18 +105,4 @@ public final class SystemTables {
             .toList();
   }
 
-  private List<List<@Nullable Object>> readShards(List<String> datasets) {
-    Map<String, Double> loads = membership.readLoads();
-    ClusterView view = membership.getView();
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (String dataset : datasets) {
-      double cores = NodeRows.round(loads.getOrDefault(Identifiers.normalize(dataset), 0.0));
-      for (Member owner : view.getOwners(dataset)) {
-        rows.add(
-            Arrays.asList(
-                dataset, owner.name(), view.isStandby(owner) ? "warming" : "serving", cores));
-      }
-    }
-    return rows;
-  }
 }

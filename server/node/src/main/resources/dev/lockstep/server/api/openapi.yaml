@@ -420,7 +420,7 @@ paths:
             type: string
             enum: [nodes, request_history, query_log, commits, table_storage, shards, maintenance_jobs]
         - {name: slowest, in: query, schema: {type: integer}, description: Keeps this many of the slowest rows of query_log.}
-        - {name: start_ms, in: query, schema: {type: integer}, description: Keeps the rows of request_history from this Unix time on.}
+        - {name: start_ms, in: query, schema: {type: integer}, description: "Keeps the rows of request_history, or the slowest ones, from this Unix time on."}
         - {name: sizes, in: query, schema: {type: boolean}, description: "With false, the sizes in table_storage are null, which is faster."}
       responses:
         "200":
@@ -874,6 +874,18 @@ paths:
       summary: Prometheus metrics.
       responses:
         "200": {description: The text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /ui:
+    get:
+      operationId: getConsole
+      summary: Get the web console.
+      security: []
+      responses:
+        "200":
+          description: A static file.
+          content:
+            "*/*":
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:

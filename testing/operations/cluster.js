@@ -1,0 +1,58 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+export const LAUNCHER = join(ROOT, "bin/lockstep");
+export const runCommand = promisify(execFile);
+
+/** A local cluster of real processes. */
+export class Cluster {
+  static async start(...options) {
+    const cluster = new Cluster();
+    cluster.directory = await mkdtemp(join(tmpdir(), "lockstep-operations-"));
+    await runCommand(LAUNCHER, [
+      ...["cluster", "up", "--dir", cluster.directory, "--catalog-nodes", "1"],
+      ...["--jvm-option=-Xmx512m", "--node-option", "disable=warm_up", ...options],
+    ]);
+    const description = JSON.parse(await readFile(join(cluster.directory, "cluster.json")));
+    cluster.token = description.token;
+    cluster.nodes = description.processes.filter((each) => each.role === "node");
+    cluster.url = cluster.nodes[0].url;
+    return cluster;
+  }
+
+  async stop() {
+    await runCommand(LAUNCHER, ["cluster", "down", "--dir", this.directory]);
+    await rm(this.directory, { recursive: true });
+  }
+
+  sendRequest(path, body) {
+    return fetch(this.url + path, {
+      method: body ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${this.token}`, "Idempotency-Key": randomUUID() },
+      body: JSON.stringify(body),
+    });
+  }
+
+  async postJson(path, body) {
+    const response = await this.sendRequest(path, body);
+    const text = await response.text();
+    assert.equal(response.status, 200, text);
+    return JSON.parse(text);
+  }
+
+  commitSql(statements, message = "") {
+    const operations = statements.map((sql) => ({ op: "sql", sql }));
+    return this.postJson("/v1/commits", { message, operations });
+  }
+
+  async createToken(grants) {
+    return (await this.postJson("/v1/tokens", { name: "test", ...grants })).token;
+  }
+}
