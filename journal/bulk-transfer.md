@@ -3,7 +3,7 @@
 **Problem.** A Parquet load and an Arrow result should take at most twice as long as in plain DuckDB.
 On four cores, 5 million rows of 10 columns took 2.4 times as long to load over HTTP, 10 times through
 the Java client and 24 times through Python. The result took 8 times as long in Java.
-[Benchmarks](../docs/benchmarks.md#interfaces) has the current method.
+[Benchmarks](../docs/reference/benchmarks.md#interfaces) has the current method.
 
 Client, two nodes, store and DuckDB shared four cores of a VM whose load average was 20 to 70. The
 steps below were timed one after another, so differences under 20% are noise. Only

@@ -1,6 +1,6 @@
 # Runs on separate machines, and the soak
 
-Except for the soak, these runs put every process on its own virtual machine. [Benchmarks](../docs/benchmarks.md) has the method.
+Except for the soak, these runs put every process on its own virtual machine. [Benchmarks](../docs/reference/benchmarks.md) has the method.
 The runs and their targets predate `1439f83f`. Every answer was checked, except where stated, and none was wrong.
 
 The store has the `s3` profile. The machines have 4 GiB per core. Their

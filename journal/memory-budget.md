@@ -6,7 +6,7 @@ Request bodies, the Java executor, DuckDB's buffers and three caches each had a 
 
 ## Design
 
-[Limits](../docs/limits.md#memory) has the shares. All requests lease from one `MemoryBudget`.
+[Limits](../docs/reference/limits.md#memory) has the shares. All requests lease from one `MemoryBudget`.
 
 | Option | Verdict |
 |---|---|

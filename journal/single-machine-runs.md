@@ -1,6 +1,6 @@
 # Runs on one machine, up to `448f8ef6`
 
-The targets are those of that time. [Benchmarks](../docs/benchmarks.md) has the method and the newest figures.
+The targets are those of that time. [Benchmarks](../docs/reference/benchmarks.md) has the method and the newest figures.
 
 At the reference load, the query p99 is 6.7 ms: about half of PostgreSQL's, and an eighth of that of `a850cde`. PostgreSQL has the
 lower median, commits faster to its local disk, and needs about half the cores. No run had a wrong answer or a failed request.
@@ -87,6 +87,6 @@ scales to 4 PB, not that 4 PB was scanned.
 
 ## Commits through one root
 
-The target of 2,000 commits/s with a p99 of 500 ms is met. [`CommitLoad 2100 20`](../docs/commit-protocol.md) at `000f557`, on 12 cores,
+The target of 2,000 commits/s with a p99 of 500 ms is met. [`CommitLoad 2100 20`](../docs/concepts/commit-protocol.md) at `000f557`, on 12 cores,
 completed 2,088 (2,083) commits/s at a p99 of 251 (298) ms. One run at 3,000 completed 2,957 at 300 ms, with 660 commits/s
 per busy core. This is the protocol alone, in one process, with modelled store and catalog latencies.

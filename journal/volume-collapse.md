@@ -61,7 +61,7 @@ Goodput holds, and queries are normal 10 s after the load drops. The commit p99 
 
 ## Final runs
 
-At `ae03ae39`. The [manual](../docs/benchmarks.md#the-real-data-rate) has the commands and the latencies. The highest scale of `telemetry` that held:
+At `ae03ae39`. The [manual](../docs/reference/benchmarks.md#the-real-data-rate) has the commands and the latencies. The highest scale of `telemetry` that held:
 
 | State | History rows at 1x; disk caches | Held | Did not hold |
 |---|---|---|---|

@@ -48,7 +48,7 @@ Other forms, from one run with `--samples 8`. Select them with `--forms REGEX`.
 | `tenant-latest`: one tenant's latest 50 rows | 91 | 134 | |
 | `extent`: `min`, `max` and `count(*)` together | 160 | 201 | |
 | `direct`, `join`, `cast` and `latest` with `/pg`, on the PostgreSQL port | 154-229 | 266 | 1.33-1.36 |
-| The same with `/duckdb`, a function that only [DuckDB](../docs/sql.md#executors) has | 166-217 | 294 | **3.2** |
+| The same with `/duckdb`, a function that only [DuckDB](../docs/reference/sql.md#executors) has | 166-217 | 294 | **3.2** |
 
 DuckDB evaluates the filter again, so it also fetches the time column.
 

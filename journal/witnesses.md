@@ -6,7 +6,7 @@ A latest read called the sequencer, which wrote to ZooKeeper and then read the r
 without an answer, each node sent its own ZooKeeper write, so a slow sequencer created load on the catalog. In the fault runs of release 0.1.0,
 latest reads stopped for 1.0 s when the catalog's leader was killed, and for 2.9 s when it was frozen.
 
-[The manual](../docs/commit-protocol.md#witnesses) has the protocol that replaced this. A read lease on the sequencer would also need
+[The manual](../docs/concepts/commit-protocol.md#witnesses) has the protocol that replaced this. A read lease on the sequencer would also need
 one round trip, but its safety would depend on clocks.
 
 ## Decisions

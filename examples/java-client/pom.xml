@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- A standalone project that uses the Java client. See docs/java-client.md. -->
+<!-- A standalone project that uses the Java client. See docs/guides/java-client.md. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>example</groupId>

@@ -25,7 +25,7 @@ Erasure rewrites and deletes the warehouse's own objects.
 | RocksDB's files | Objects of up to 16 KiB stay until a compaction, which an idle store may not run. A fix is possible, and was not attempted. |
 | The pack of a pending delete | It stays until the delete's own delay ends and the import is rewritten. |
 
-[Erasure](../../docs/maintenance.md#erasure), [Backup](../../docs/backup.md) and [the store](../../docs/object-store.md) state these limits.
+[Erasure](../../docs/operations/maintenance.md#erasure), [Backup](../../docs/operations/backup.md) and [the store](../../docs/operations/object-store.md) state these limits.
 
 ## Tests
 

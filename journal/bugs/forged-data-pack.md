@@ -17,7 +17,7 @@ The node signs the change set with the intent's owner token: 64 random bits that
 Recovery discards a pack without that signature. Every attempt is signed, since the credentials also cover the attempts that nodes open.
 An attempt of an earlier release that is still open at the upgrade is discarded; it was never acknowledged.
 
-The signature covers the change set, with its file checksums. Credentials that can overwrite data files remain [a stated limit](../../docs/security.md).
+The signature covers the change set, with its file checksums. Credentials that can overwrite data files remain [a stated limit](../../docs/operations/security.md).
 
 ## Failed attempts
 Three designs were rejected on paper. Never rolling a client's attempt forward weakens a documented promise. A secret object name is revealed by a listing,

@@ -10,4 +10,4 @@
 **Why no fix is possible.** Kafka gives a consumer no transaction boundaries: markers are hidden, records carry no transaction id in Connect, and each partition is read on its own. So the sink cannot know which records of other partitions or tasks belong to a transaction.
 Connect has no rename. A renamed connector is the same as a second connector that loads the topic into other tables, which must start at the first record. To keep the progress, copy the positions to the new name before it starts.
 
-**Manual.** [Positions](../../docs/kafka.md#positions).
+**Manual.** [Positions](../../docs/guides/kafka.md#positions).

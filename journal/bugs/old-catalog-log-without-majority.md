@@ -26,7 +26,7 @@ No fix is possible for a single member. These histories leave the same bytes, be
 1. The member logs the writes 1 to N + 1, and its disk loses the last record.
 2. The member logs the writes 1 to N, and stops.
 
-It must start in the second, and so starts in the first. Nodes then still [adopt the missing commits](../../docs/catalog.md#restarts-and-lost-disks) from the store.
+It must start in the second, and so starts in the first. Nodes then still [adopt the missing commits](../../docs/operations/catalog.md#restarts-and-lost-disks) from the store.
 
 In the second case, the members B and C have the znode X. Member A has a later snapshot without X, and no log record that deletes it.
 

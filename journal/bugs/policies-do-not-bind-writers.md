@@ -24,7 +24,7 @@ The promise of a policy is that a token with claims reads only rows that a polic
 only an admin creates a policy, a clone copies none, and a restore keeps the table's own. So no tenant can cause the copy, and a writer publishes only where an admin has granted both the write and the wide policy.
 
 An old version is read with its own columns, and clients such as `psql` show a view through its definition. Hiding either would refuse documented reads. Neither reveals a row that no policy allows.
-[Security](../../docs/security.md#row-policies) states these.
+[Security](../../docs/operations/security.md#row-policies) states these.
 
 ## Tests
 

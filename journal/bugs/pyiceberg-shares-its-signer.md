@@ -11,4 +11,4 @@
 
 **Why no fix is possible.** PyIceberg passes no catalog property to fsspec's `skip_instance_cache`. Properties that differ by table would separate tables, but not the threads of one scan. The unsigned request never reaches a node.
 
-**Manual.** The [example](../../docs/iceberg.md) turns the cache off.
+**Manual.** The [example](../../docs/guides/iceberg.md) turns the cache off.

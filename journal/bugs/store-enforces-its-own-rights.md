@@ -21,7 +21,7 @@ But a node can find out. Before its first signature of a PUT, `CopyCheckingSigne
 If the store copies, the node signs no upload. A header that only one vendor knows cannot be tried. Nothing ran on Amazon S3, which documents that it refuses unsigned `x-amz-` headers.
 
 None is possible for credentials. A store's policy can limit them only by key. Packs hold the files of several datasets, and clones share files, so no prefix matches a dataset.
-Clients need no credentials: by default a node signs each request. [Iceberg](../../docs/iceberg.md#credentials-and-dataset-rights) states the limit.
+Clients need no credentials: by default a node signs each request. [Iceberg](../../docs/guides/iceberg.md#credentials-and-dataset-rights) states the limit.
 
 ## A bug in the first fix
 

@@ -25,7 +25,7 @@ No fix is possible for the others:
 
 - In the second case, all remaining state equals that of a warehouse whose catalog was lost at the earlier time, which a restore must accept. A third durable party would be needed.
 - S3 gives a client no write position, so in the third case a PUT to the copy gets the same answer as one to the store. Only reading earlier objects reveals it, which a new sequencer and `verify` do.
-- Lockstep runs no code in an external ZooKeeper, so it cannot keep a member from voting. Nodes compare its content with the store instead, and [adopt what it lacks or refuse](../../docs/catalog.md#restarts-and-lost-disks).
+- Lockstep runs no code in an external ZooKeeper, so it cannot keep a member from voting. Nodes compare its content with the store instead, and [adopt what it lacks or refuse](../../docs/operations/catalog.md#restarts-and-lost-disks).
 - A clone has every byte of its original, including any id, and a member must be able to move to another machine. One member has no second copy to recover from.
 
 ## Failed attempts

@@ -18,7 +18,7 @@ TLS needs a certificate that clients and peers trust. A node cannot tell a parti
 Neither has one. Only the operator can distribute trust, and a generated certificate that nobody verifies would not stop an interceptor. The default is safe in that a node listens only on loopback.
 
 A cut-off node cannot learn of a revocation. Either it stops after a bounded time, or each request waits for the catalog, and every failover stops all queries.
-The bound of 30 s is the promise. [Security](../../docs/security.md#defaults) states both.
+The bound of 30 s is the promise. [Security](../../docs/operations/security.md#defaults) states both.
 
 ## Tests
 

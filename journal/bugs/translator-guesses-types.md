@@ -49,7 +49,7 @@ None. Keeping DuckDB's `PIVOT` around translated aggregates was rejected: it tak
 
 ## Cost
 
-- New refusals with `0A000`, which the [manual](../../docs/postgresql.md) lists.
+- New refusals with `0A000`, which the [manual](../../docs/guides/postgresql.md) lists.
 - These constructs now follow PostgreSQL: `7 / 2` in `PIVOT` is 3, an implicit `MERGE` clause rounds as an assignment does, and `PIVOT` compares its values in the key's type and not as text.
 - Quotients in such statements are exact, and so slower than doubles. A `PIVOT` tests each row once for each output. Neither was measured.
 - A view keeps the translation of its creation, so one that an earlier release created with these constructs must be created again.

@@ -27,7 +27,7 @@ JSON_ROWS = "json_rows"
 
 
 def encode_part(rows: pa.Table, input_format: str, layout_seed: int) -> bytes:
-    """``layout_seed`` varies only what a retry may change (docs/ingest.md, "Retries")."""
+    """``layout_seed`` varies only what a retry may change (docs/guides/ingest.md, "Retries")."""
     layout = random.Random(layout_seed)
     output = io.BytesIO()
     if input_format == "arrow":

@@ -1,4 +1,4 @@
-"""Upgrades a cluster by the steps in docs/operations.md while the previous clients use it.
+"""Upgrades a cluster by the steps of the manual while the previous clients use it.
 
 Usage: upgrade_under_load.py PREVIOUS_COMMIT PREVIOUS_TREE CURRENT_TREE CLUSTER_DIRECTORY
 

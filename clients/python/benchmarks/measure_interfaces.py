@@ -1,4 +1,4 @@
-"""Times each interface on small and large inputs; see docs/benchmarks.md."""
+"""Times each interface on small and large inputs; see docs/reference/benchmarks.md."""
 
 import argparse
 import os

@@ -26,7 +26,7 @@ STORE_CREDENTIALS = CLUSTER["store_credentials"]
 SIGNED_READS = {"py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"}
 CLIENT = lockstep.Client.from_cluster_directory(CLUSTER_DIRECTORY)
 
-# As docs/iceberg.md says. Tables and threads would otherwise replace each other's signer.
+# As docs/guides/iceberg.md says. Tables and threads would otherwise replace each other's signer.
 s3fs.S3FileSystem.cachable = False
 
 

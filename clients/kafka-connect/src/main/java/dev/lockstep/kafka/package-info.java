@@ -1,4 +1,4 @@
-/** The Kafka Connect sink. See docs/kafka.md and journal/kafka-sink.md. */
+/** The Kafka Connect sink. See docs/guides/kafka.md and journal/kafka-sink.md. */
 @NullMarked
 package dev.lockstep.kafka;
 

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a node needs to start. docs/configuration.md describes each setting.
+ * Everything that a node needs to start. docs/reference/configuration.md describes each setting.
  *
  * @param dataDirectory holds only caches and temporary files
  * @param adminToken accepted besides the issued tokens, with every right

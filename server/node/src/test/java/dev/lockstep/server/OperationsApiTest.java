@@ -83,7 +83,8 @@ class OperationsApiTest extends SingleNodeTest {
 
     assertThat(anonymous.get("/ui").getHeader("Content-Security-Policy"))
         .contains("default-src 'none'");
-    assertThat(anonymous.get("/ui/main.js").getHeader("Content-Type")).startsWith("text/javascript");
+    assertThat(anonymous.get("/ui/main.js").getHeader("Content-Type"))
+        .startsWith("text/javascript");
     for (String name : List.of("missing.js", "rows.d.ts", "..%2Fopenapi.yaml")) {
       assertThat(anonymous.get("/ui/" + name).getStatus()).isEqualTo(404);
     }

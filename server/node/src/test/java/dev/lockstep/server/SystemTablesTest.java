@@ -240,7 +240,12 @@ class SystemTablesTest {
             .map(row -> row.path(elapsedIndex).asDouble())
             .toList();
 
-    assertThat(gateway.get("/v1/system/query_log?slowest=3&start_ms=9000000000000").getJson().get("rows")).isEmpty();
+    assertThat(
+            gateway
+                .get("/v1/system/query_log?slowest=3&start_ms=9000000000000")
+                .getJson()
+                .get("rows"))
+        .isEmpty();
     assertThat(slowest)
         .isEqualTo(
             gateway

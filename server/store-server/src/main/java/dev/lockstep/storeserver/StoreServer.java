@@ -34,7 +34,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
-/** One process of the S3 stand-in. See docs/object-store.md. */
+/** One process of the S3 stand-in. See docs/operations/object-store.md. */
 public final class StoreServer implements AutoCloseable {
   private static final int ACCEPT_QUEUE_SIZE = 4096;
   private static final int MAX_HEADER_BYTES = 32 << 10;

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Prints the growth figures of docs/benchmarks.md. It runs only when named, and needs a heap of
- * about 20 GiB.
+ * Prints the growth figures of docs/reference/benchmarks.md. It runs only when named, and needs a
+ * heap of about 20 GiB.
  */
 @Timeout(value = 1, unit = TimeUnit.HOURS)
 class GrowthBenchmark {

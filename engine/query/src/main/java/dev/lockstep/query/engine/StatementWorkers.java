@@ -151,7 +151,7 @@ final class StatementWorkers implements Workers {
     } finally {
       isOwnerWaiting = false;
       if (isOwner) {
-        stalledNanos.addAndGet(System.nanoTime() - startNanos); 
+        stalledNanos.addAndGet(System.nanoTime() - startNanos);
       }
     }
   }

@@ -45,7 +45,9 @@ final class ConsoleFiles {
   private static void sendFile(Exchange exchange, String name) throws IOException {
     String mediaType = MEDIA_TYPES_BY_EXTENSION.get(Files.getFileExtension(name));
     URL resource =
-        FILE_NAME.matcher(name).matches() ? ConsoleFiles.class.getResource("console/" + name) : null;
+        FILE_NAME.matcher(name).matches()
+            ? ConsoleFiles.class.getResource("console/" + name)
+            : null;
     if (mediaType == null || resource == null) {
       throw new ApiException(
           HttpURLConnection.HTTP_NOT_FOUND,

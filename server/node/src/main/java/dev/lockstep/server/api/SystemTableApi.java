@@ -61,11 +61,11 @@ final class SystemTableApi {
     Instant startTime = Instant.ofEpochMilli(exchange.findLongParameter("start_ms").orElse(0L));
     Optional<Long> slowestCount = exchange.findLongParameter("slowest");
     if (table == LiveTable.QUERY_LOG && slowestCount.isPresent()) {
-      return tables.readSlowestQueries(principal, startTime, Ints.saturatedCast(slowestCount.get()));
+      return tables.readSlowestQueries(
+          principal, startTime, Ints.saturatedCast(slowestCount.get()));
     }
     if (table == LiveTable.REQUEST_HISTORY) {
-      return tables.readRequestHistory(
-          principal, startTime);
+      return tables.readRequestHistory(principal, startTime);
     }
     // The nodes must be listed even while no version can be confirmed.
     long version =

@@ -117,7 +117,8 @@ public final class QueryLog implements AutoCloseable {
         .toList();
   }
 
-  public List<List<@Nullable Object>> listSlowestRows(Principal reader, Instant startTime, int maxRowCount) {
+  public List<List<@Nullable Object>> listSlowestRows(
+      Principal reader, Instant startTime, int maxRowCount) {
     return Stream.of(fastRing, slowRing)
         .flatMap(ring -> ring.streamVisible(reader))
         .filter(entry -> entry.endMillis >= startTime.toEpochMilli())

@@ -3,7 +3,7 @@ package dev.lockstep.server.service;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 
-/** The stated limits on a request. docs/limits.md lists them. */
+/** The stated limits on a request. docs/reference/limits.md lists them. */
 public enum Limits {
   MAX_JSON_BODY_BYTES(64L << 20, "send rows as multipart file parts"),
   MAX_UPLOAD_BYTES(64L << 30, "split the load, or stage it with the Java client"),

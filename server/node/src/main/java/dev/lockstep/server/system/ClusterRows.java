@@ -93,7 +93,8 @@ final class ClusterRows {
     return rows;
   }
 
-  List<List<@Nullable Object>> readSlowestQueries(Principal principal, Instant startTime, int maxRowCount) {
+  List<List<@Nullable Object>> readSlowestQueries(
+      Principal principal, Instant startTime, int maxRowCount) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     collectRows(
         createRequest(principal, LiveTable.QUERY_LOG)
@@ -101,7 +102,8 @@ final class ClusterRows {
                 Math.min(
                     maxRowCount,
                     MAX_LOG_ROW_COUNT / ClusterStatements.listMembers(membership).size()))
-            .setStartMillis(startTime.toEpochMilli()).setSelectsSlowest(true),
+            .setStartMillis(startTime.toEpochMilli())
+            .setSelectsSlowest(true),
         rows::add,
         _ -> {});
     rows.sort(Comparator.comparingDouble(row -> -(Double) requireNonNull(row.get(ELAPSED_INDEX))));

@@ -42,9 +42,7 @@ public record NodeRows(
               ? queryLog.listSlowestRows(principal, startTime, request.getMaxRowCount())
               : queryLog.listRows(principal, request.getMaxRowCount());
       case NODES -> List.of(describeNode());
-      case REQUEST_HISTORY ->
-          MergedHistory.listNodeRows(
-              metrics.getHistory(), startTime);
+      case REQUEST_HISTORY -> MergedHistory.listNodeRows(metrics.getHistory(), startTime);
       case MAINTENANCE_JOBS -> listJobs(principal.grants());
       case COMMITS, TABLE_STORAGE, SHARDS ->
           throw new IllegalArgumentException("a node has no rows of table=" + request.getTable());

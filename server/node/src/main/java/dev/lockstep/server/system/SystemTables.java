@@ -2,8 +2,6 @@ package dev.lockstep.server.system;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.cluster.membership.ClusterView;
-import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcServer;
@@ -20,10 +18,8 @@ import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.transaction.history.CommitLog;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +54,9 @@ public final class SystemTables {
       case REQUEST_HISTORY -> readRequestHistory(principal, Instant.EPOCH);
       case MAINTENANCE_JOBS -> clusterRows.readJobs(principal);
       case COMMITS -> readCommits(grants, selection.version());
-      case SHARDS -> ShardRows.listRows(membership.getView(), membership.readLoads(), listDatasets(grants, selection));
+      case SHARDS ->
+          ShardRows.listRows(
+              membership.getView(), membership.readLoads(), listDatasets(grants, selection));
       case TABLE_STORAGE ->
           storage.readRows(
               listDatasets(grants, selection).stream().filter(selection.datasetFilter()).toList(),
@@ -72,7 +70,8 @@ public final class SystemTables {
   }
 
   /** Returns the rows of {@link LiveTable#QUERY_LOG} with the greatest elapsed time. */
-  public List<List<@Nullable Object>> readSlowestQueries(Principal principal, Instant startTime, int maxRowCount) {
+  public List<List<@Nullable Object>> readSlowestQueries(
+      Principal principal, Instant startTime, int maxRowCount) {
     return clusterRows.readSlowestQueries(principal, startTime, maxRowCount);
   }
 
@@ -104,5 +103,4 @@ public final class SystemTables {
                             .collect(joining(", "))))
             .toList();
   }
-
 }

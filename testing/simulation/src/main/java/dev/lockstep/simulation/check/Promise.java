@@ -3,7 +3,7 @@ package dev.lockstep.simulation.check;
 import com.google.errorprone.annotations.FormatMethod;
 import org.jspecify.annotations.Nullable;
 
-/** What the simulation checks. docs/guarantees.md states the promises in full. */
+/** What the simulation checks. docs/concepts/guarantees.md states the promises in full. */
 public enum Promise {
   /** An acknowledged commit is published, and what is published is stored and never replaced. */
   DURABILITY,

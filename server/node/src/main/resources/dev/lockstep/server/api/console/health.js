@@ -1,4 +1,4 @@
-// Decides what needs an operator's attention. docs/console.md lists these rules.
+// Decides what needs an operator's attention. docs/operations/console.md lists these rules.
 
 /** @import { HistoryRow, NodeRow, RunningStatement, TableRow } from "./rows.d.ts" */
 import { computeAgeMs } from "./api.js";
