@@ -119,6 +119,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [event-loop](event-loop.md): Queueing and refusing queries before they are parsed
 - [query-batches](query-batches.md): Goodput and fairness on a saturated core
 - [memory-budget](memory-budget.md): One budget for requests and caches
+- [node-memory](node-memory.md): A small node's memory, and the collectors at the real data rate
+- [cold-start](cold-start.md): The ahead-of-time cache, and a shorter warm-up
 - [node-runtime](node-runtime.md): The garbage collector and the allocator
 
 ## PostgreSQL port

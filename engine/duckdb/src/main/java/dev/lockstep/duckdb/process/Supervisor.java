@@ -61,12 +61,12 @@ public final class Supervisor {
     listProcesses().forEach(process -> process.closeDatabase(id));
   }
 
-  /** Gives {@code listener} the resident size of all processes after each check. */
+  /** Gives {@code listener} the resident size of all processes after each check, until removed. */
   public void addSizeListener(LongConsumer listener) {
     sizeListeners.add(listener);
   }
 
-  public void removeSizeListener(LongConsumer listener) {
+  public synchronized void removeSizeListener(LongConsumer listener) {
     sizeListeners.remove(listener);
   }
 
@@ -134,9 +134,11 @@ public final class Supervisor {
           largestExcessBytes >> 20);
       largest.kill(ExitCause.MEMORY);
     }
-    for (LongConsumer listener : sizeListeners) {
-      listener.accept(totalBytes);
-    }
+    reportSize(totalBytes);
+  }
+
+  private synchronized void reportSize(long totalBytes) {
+    sizeListeners.forEach(listener -> listener.accept(totalBytes));
   }
 
   private long getShareBytes(Workload workload) {

@@ -2,6 +2,7 @@ package dev.lockstep.query.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -75,7 +76,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
   private final Components components;
-  private final NativeMemoryBalancer memoryBalancer;
+  @VisibleForTesting final NativeMemoryBalancer memoryBalancer;
   private final LongAdder statementCount = new LongAdder();
 
   public DuckDbQueryEngine(QueryConfig config, ObjectStore store) {

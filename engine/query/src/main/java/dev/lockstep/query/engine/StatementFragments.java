@@ -10,6 +10,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.executor.operator.fragment.FirstStage;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.AuthorizedTable;
@@ -23,6 +24,7 @@ import dev.lockstep.query.fragment.FragmentRows;
 import dev.lockstep.query.fragment.FragmentScheduler;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Runs the fragments of one planned statement, as its coordinator or for another node. */
 final class StatementFragments implements FragmentRunner {
@@ -60,11 +62,13 @@ final class StatementFragments implements FragmentRunner {
   }
 
   @Override
-  public boolean hasShards(int tableIndex) {
-    return !isRestricted(tableIndex)
-        && !requireNonNull(context.fragmentCluster())
-            .listShards(statement.tables().get(tableIndex))
-            .isEmpty();
+  public boolean spansShards(int tableIndex, Supplier<Filter> filter) {
+    if (isRestricted(tableIndex)) {
+      return false;
+    }
+    List<FragmentCluster.Shard> shards =
+        requireNonNull(context.fragmentCluster()).listShards(statement.tables().get(tableIndex));
+    return !shards.isEmpty() && FragmentPlanner.selectShards(shards, filter.get()).size() > 1;
   }
 
   @Override

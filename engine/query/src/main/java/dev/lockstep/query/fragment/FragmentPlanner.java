@@ -1,8 +1,11 @@
 package dev.lockstep.query.fragment;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.executor.operator.group.UsedRollup;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.bind.AuthorizedTable;
@@ -12,6 +15,7 @@ import dev.lockstep.scan.service.FragmentScans;
 import dev.lockstep.scan.table.SliceSelection;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -45,8 +49,7 @@ public final class FragmentPlanner {
     List<FragmentCluster.Shard> shards =
         source.isRestricted() ? List.of() : cluster.listShards(source.table());
     SliceSelection files = scans.selectFiles(context, request);
-    List<FragmentCluster.Shard> selected =
-        shards.stream().filter(shard -> shard.rows().mayOverlap(request.filter())).toList();
+    List<FragmentCluster.Shard> selected = selectShards(shards, request.filter());
     if (selected.size() > 1 && prefersShards(selected, files, scan)) {
       return assignShards(source.table(), selected);
     }
@@ -66,6 +69,14 @@ public final class FragmentPlanner {
                 view == null ? OptionalLong.empty() : OptionalLong.of(view.rollupId())),
             scan.repeatedRowCount(),
             /* reusesResults= */ view == null);
+  }
+
+  /** Returns those of {@code shards} that may have rows of {@code filter}. */
+  public static List<FragmentCluster.Shard> selectShards(
+      List<FragmentCluster.Shard> shards, Filter filter) {
+    Filter keys =
+        shards.isEmpty() ? filter : filter.restrictTo(shards.getFirst().rows().getColumnIds());
+    return shards.stream().filter(shard -> shard.rows().mayOverlap(keys)).toList();
   }
 
   /**
@@ -89,14 +100,16 @@ public final class FragmentPlanner {
 
   private List<Assignment> assignShards(Table table, List<FragmentCluster.Shard> shards) {
     String self = cluster.getOwnName();
+    Multiset<String> owners = HashMultiset.create();
     List<Assignment> assignments = new ArrayList<>();
     for (FragmentCluster.Shard shard : shards) {
       List<String> nodes = new ArrayList<>(shard.nodes());
-      nodes.removeIf(node -> node.equals(self) || !cluster.isResponsive(node));
+      nodes.removeIf(node -> !node.equals(self) && !cluster.isResponsive(node));
+      // A node computes its fragments one after the other, and this one needs no call.
       Collections.shuffle(nodes);
-      if (shard.nodes().contains(self)) {
-        nodes.addFirst(self);
-      }
+      nodes.sort(
+          Comparator.<String>comparingInt(owners::count).thenComparing(node -> !node.equals(self)));
+      owners.add(Iterables.get(nodes, 0, self));
       assignments.add(
           new Assignment(
               Iterables.get(nodes, 0, self),

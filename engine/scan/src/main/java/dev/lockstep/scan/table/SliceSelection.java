@@ -30,6 +30,9 @@ public final class SliceSelection {
 
   private static final int MAX_SLICE_COUNT = 64;
 
+  /** A smaller file with several keys hardly has a row group of only one. */
+  private static final long MIN_SEARCHED_ROW_COUNT = 250_000;
+
   /**
    * A slice, and the work that it takes.
    *
@@ -94,7 +97,11 @@ public final class SliceSelection {
     Set<ScanEntry> mixed =
         rollupId.isPresent()
             ? Set.of()
-            : loadFooters(entry -> !keys.mustMatch(entry) && ReadAhead.isInLargeFile(entry));
+            : loadFooters(
+                entry ->
+                    entry.getRowCount() >= Math.min(rowsPerSlice, MIN_SEARCHED_ROW_COUNT)
+                        && !keys.mustMatch(entry)
+                        && ReadAhead.isInLargeFile(entry));
     CompiledFilter rows = view.compileFilter(filter);
     List<Item> items = new ArrayList<>();
     for (ScanEntry entry : entries) {

@@ -74,6 +74,12 @@ public final class ForwardedQueryHandler {
             new Cancellation());
     sink.addCancelListener(caller.cancellation()::cancel);
     QueryRequest request = ForwardedQueries.decodeRequest(query);
+    if (query.hasLeasedDataset() && request.source() instanceof ReadSource.Leased leased) {
+      executor
+          .getSnapshots()
+          .getFeed()
+          .addHint(leased.root(), ForwardedQueries.decodeDataset(query.getLeasedDataset()));
+    }
     if (query.hasFragment()) {
       streamFragment(query, caller, request, sink);
       return;
@@ -86,12 +92,6 @@ public final class ForwardedQueryHandler {
         && !query.getAcceptsColdReplica()
         && warmer.isWarming(datasets.getFirst())) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, "the replica is warming up");
-    }
-    if (query.hasLeasedDataset() && request.source() instanceof ReadSource.Leased leased) {
-      executor
-          .getSnapshots()
-          .getFeed()
-          .addHint(leased.root(), ForwardedQueries.decodeDataset(query.getLeasedDataset()));
     }
     try (var _ = admission.admitRequest(caller.principal());
         var _ = MDC.putCloseable(Admission.REQUEST_ID_KEY, query.getRequestId());

@@ -17,6 +17,7 @@ import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.fragment.FragmentRequest;
 import dev.lockstep.query.fragment.FragmentResult;
+import dev.lockstep.query.fragment.FragmentRows;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.service.QuotaLimiter;
@@ -147,8 +148,8 @@ public final class LocalExecutor {
   }
 
   /**
-   * Computes a part of another node's statement, under the quota of its tenant. It is no load on a
-   * dataset, and only its coordinator logs the statement.
+   * Computes a part of another node's statement, under the quota of its tenant. Only a key range is
+   * load on a dataset, and only the coordinator logs the statement.
    */
   FragmentResult computeFragment(Caller caller, QueryRequest request, FragmentRequest fragment) {
     LocalPage page =
@@ -156,7 +157,7 @@ public final class LocalExecutor {
             this,
             caller,
             request,
-            List.of(),
+            fragment.rows() instanceof FragmentRows.Keys ? request.guessDatasets() : List.of(),
             ShapeHistory.computeShape(request.listSqlTexts()) + 1);
     page.isFragment = true;
     try (var _ = startPage(page, /* isConfirmedByCaller= */ false)) {

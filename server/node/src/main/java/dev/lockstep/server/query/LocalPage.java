@@ -99,7 +99,9 @@ final class LocalPage implements PageSource {
 
   /** Opens a version that the page depends on, within the staleness that its caller allows. */
   SnapshotSource.OpenSnapshot openSnapshot(VersionSelector selector) {
-    return recordStaleness(executor.snapshots.openSnapshot(selector, datasets, getMaxStaleness()));
+    // The witnesses spare a fragment's check of the policies the root manifest.
+    List<String> expected = isFragment ? request.guessDatasets() : datasets;
+    return recordStaleness(executor.snapshots.openSnapshot(selector, expected, getMaxStaleness()));
   }
 
   private Duration getMaxStaleness() {

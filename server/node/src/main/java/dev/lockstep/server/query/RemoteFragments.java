@@ -1,16 +1,12 @@
 package dev.lockstep.server.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lockstep.cluster.membership.ClusterView;
-import dev.lockstep.cluster.membership.DatasetShards;
-import dev.lockstep.cluster.membership.Duty;
-import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.cluster.rpc.RpcClient;
@@ -21,7 +17,6 @@ import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.fragment.FragmentCluster;
 import dev.lockstep.query.fragment.FragmentRequest;
@@ -36,7 +31,6 @@ import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.server.proto.ResultFormat;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +40,7 @@ public final class RemoteFragments {
   private final String ownName;
   private final Supplier<ClusterView> view;
   private final RpcClient rpcClient;
+  private volatile @Nullable FragmentWorkers latestWorkers;
 
   public RemoteFragments(String ownName, Supplier<ClusterView> view, RpcClient rpcClient) {
     this.ownName = ownName;
@@ -61,8 +56,8 @@ public final class RemoteFragments {
   FragmentCluster openCluster(
       Principal principal, QueryRequest request, @Nullable Snapshot snapshot) {
     return new FragmentCluster() {
-      private final Supplier<Map<String, Member>> membersByName =
-          Suppliers.memoize(RemoteFragments.this::findWorkers);
+      private final Supplier<FragmentWorkers> workers =
+          Suppliers.memoize(RemoteFragments.this::getWorkers);
 
       @Override
       public String getOwnName() {
@@ -71,28 +66,12 @@ public final class RemoteFragments {
 
       @Override
       public List<String> listNodes() {
-        return List.copyOf(membersByName.get().keySet());
+        return workers.get().listNames();
       }
 
       @Override
       public List<Shard> listShards(Table table) {
-        DatasetShards shards = view.get().findShards(table.getName().dataset()).orElse(null);
-        Column key =
-            shards == null ? null : shards.key().findColumn(table.getSchema()).orElse(null);
-        if (shards == null || key == null) {
-          return List.of();
-        }
-        // The workers may come from an earlier view.
-        return shards.shards().stream()
-            .map(
-                shard ->
-                    new Shard(
-                        shard.range().toFilter(key.id()),
-                        shard.owners().stream()
-                            .map(Member::name)
-                            .filter(membersByName.get()::containsKey)
-                            .toList()))
-            .toList();
+        return workers.get().listShards(table);
       }
 
       @Override
@@ -114,16 +93,19 @@ public final class RemoteFragments {
       }
 
       private String getAddress(String node) {
-        return requireNonNull(membersByName.get().get(node)).rpcAddress();
+        return workers.get().getAddress(node);
       }
     };
   }
 
-  private Map<String, Member> findWorkers() {
+  private FragmentWorkers getWorkers() {
     ClusterView current = view.get();
-    return current.getMembers().stream()
-        .filter(member -> member.duties().contains(Duty.QUERY) && !current.isStandby(member))
-        .collect(toMap(Member::name, member -> member));
+    FragmentWorkers workers = latestWorkers;
+    if (workers == null || !workers.isOf(current)) {
+      workers = new FragmentWorkers(current);
+      latestWorkers = workers;
+    }
+    return workers;
   }
 
   private static ForwardedQuery encodeQuery(
@@ -158,9 +140,14 @@ public final class RemoteFragments {
                     .setCount(slice.count()));
       }
     }
-    return ForwardedQueries.encodeQuery(principal, request).toBuilder()
-        .setFragment(encoded)
-        .build();
+    ForwardedQuery.Builder query =
+        ForwardedQueries.encodeQuery(principal, request).toBuilder().setFragment(encoded);
+    // A worker knows at most the roots at which this dataset changed, and would read the store.
+    request.guessDatasets().stream()
+        .limit(1)
+        .flatMap(name -> snapshot.findDataset(name).stream())
+        .forEach(dataset -> query.setLeasedDataset(ForwardedQueries.encodeDataset(dataset)));
+    return query.build();
   }
 
   private static FragmentRows decodeRows(ForwardedFragment fragment) {

@@ -176,12 +176,13 @@ public final class FragmentOperator implements Operator {
     PlanNode.TableScan largest = null;
     long maxRowCount = 0;
     for (PlanNode.TableScan scan : candidates) {
-      boolean hasShards = runner.hasShards(scan.tableIndex());
-      if (hasShards && candidates.size() == 1) {
+      boolean spansShards =
+          runner.spansShards(scan.tableIndex(), () -> execution.planScan(scan).request().filter());
+      if (spansShards && candidates.size() == 1) {
         return Optional.of(scan);
       }
       long rowCount = estimateFileRowCount(scan.tableIndex());
-      if (rowCount > maxRowCount && (hasShards || rowCount >= 2 * runner.getRowsPerFragment())) {
+      if (rowCount > maxRowCount && (spansShards || rowCount >= 2 * runner.getRowsPerFragment())) {
         largest = scan;
         maxRowCount = rowCount;
       }

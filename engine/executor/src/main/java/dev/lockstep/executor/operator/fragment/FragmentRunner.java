@@ -1,10 +1,12 @@
 package dev.lockstep.executor.operator.fragment;
 
 import dev.lockstep.executor.operator.group.UsedRollup;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.scan.ScanRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the rows of a scan among nodes, for the statement that one execution runs. */
@@ -33,8 +35,8 @@ public interface FragmentRunner {
   /** Returns whether a policy may hide rows of a table. */
   boolean isRestricted(int tableIndex);
 
-  /** Returns whether other nodes hold the recent rows of a table, by ranges of its key. */
-  boolean hasShards(int tableIndex);
+  /** Returns whether the rows of {@code filter}, which costs a binding, are in several shards. */
+  boolean spansShards(int tableIndex, Supplier<Filter> filter);
 
   /** Returns the rows that justify one fragment. */
   long getRowsPerFragment();
