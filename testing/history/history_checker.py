@@ -16,6 +16,7 @@ CHECKS = [
     "OLD_VERSION_CONTENTS",
     "SELECTED_VERSION",
     "FRESHNESS",
+    "STALENESS",
     "DURABILITY",
     "SINGLE_OUTCOME",
     "CONFLICT_REFUSAL",
@@ -125,8 +126,12 @@ def _check_versions(commits: list[Commit], pages: list[Page], verdict: Verdict) 
     responses = sorted((call.end_time, call.version) for call in calls if call.version)
     max_versions = [0, *itertools.accumulate((version for _, version in responses), max)]
     for call in calls:
-        known_version = max_versions[bisect.bisect_left(responses, (call.start_time, 0))]
-        summary = replace(call, results=[]) if isinstance(call, Page) else call
+        summary, fresh_time = call, call.start_time
+        if isinstance(call, Page):
+            summary, fresh_time = replace(call, results=[]), fresh_time - call.staleness_ms / 1000
+            is_allowed = call.staleness_ms <= call.selector.get("max_staleness_ms", 0)
+            verdict.record_check("STALENESS", is_allowed, summary)
+        known_version = max_versions[bisect.bisect_left(responses, (fresh_time, 0))]
         if isinstance(call, Commit):
             if call.version:
                 verdict.record_check("FRESHNESS", call.version > known_version, summary)

@@ -77,6 +77,7 @@ class Page:
     end_time: float
     version: int
     results: list[Result] = field(default_factory=list)
+    staleness_ms: int = 0
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ import json
 import random
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -27,7 +27,8 @@ class Request:
 class Response:
     status: int
     content: bytes
-    version_header: str | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)
+    """By lowercase name."""
 
     def parse_json(self) -> Any:
         return json.loads(self.content)
@@ -70,7 +71,8 @@ class HttpApi:
         try:
             connection.request(request.method, request.path, request.body, headers)
             reply = connection.getresponse()
-            return Response(reply.status, reply.read(), reply.getheader("Lockstep-Version"))
+            reply_headers = {name.lower(): value for name, value in reply.getheaders()}
+            return Response(reply.status, reply.read(), reply_headers)
         except (OSError, http.client.HTTPException) as error:
             return Response(NO_RESPONSE, repr(error).encode())
         finally:

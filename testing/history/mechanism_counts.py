@@ -6,11 +6,14 @@ from http_api import HttpApi, create_request
 
 COUNTER_NAMES = [
     "seal_steps",
+    "tier_merges",
     "outlier_files",
     "deletion_vectors",
     "page_selections",
     "resident_scans",
+    "shard_scans",
     "fragments",
+    "shard_fragments",
 ]
 
 

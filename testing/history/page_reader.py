@@ -72,8 +72,9 @@ class PageReader:
             Selection(),
             Selection({"min_version": version}),
             Selection({"version": version}, version, retention_end_time),
+            Selection({"max_staleness_ms": self._choices.choice([2_000, 60_000])}),
         ]
-        return self._choices.choices(selections, [6, 1, 3])[0]
+        return self._choices.choices(selections, [5, 1, 3, 2])[0]
 
     def read_page(
         self,
@@ -94,7 +95,7 @@ class PageReader:
         start_time = time.monotonic()
         try:
             read = self._read_from_postgres if interface == "postgres" else self._read_from_http
-            version, results = read(page, token, queries)
+            page = read(page, token, queries)
         except QueryError as error:
             if error.is_retryable:
                 recording.retryable_error_counts[f"query {error.code}"] += 1
@@ -104,19 +105,14 @@ class PageReader:
             elif time.monotonic() < selection.retention_end_time:
                 recording.record_failure("RETENTION", f"{error}: {page}")
             return True
-        end_time = time.monotonic()
         recording.history.write_event(
-            replace(
-                page, start_time=start_time, end_time=end_time, version=version, results=results
-            )
+            replace(page, start_time=start_time, end_time=time.monotonic())
         )
         if not selector:
-            recording.recent_versions.append((version, start_time))
+            recording.recent_versions.append((page.version, start_time))
         return True
 
-    def _read_from_http(
-        self, page: Page, token: str, queries: list[Query]
-    ) -> tuple[int, list[Result]]:
+    def _read_from_http(self, page: Page, token: str, queries: list[Query]) -> Page:
         statements = [
             {"sql": format_statement(query.sql, page.dataset), "parameters": query.parameters}
             for query in queries
@@ -129,16 +125,22 @@ class PageReader:
             raise QueryError(code, response.content.decode(), response.status in RETRYABLE_STATUSES)
         if page.interface == "arrow":
             table = pa.ipc.open_stream(response.content).read_all()
-            return int(str(response.version_header)), [
-                summarize_arrow(queries[0].literal_sql, table)
-            ]
+            return replace(
+                page,
+                version=int(response.headers["lockstep-version"]),
+                results=[summarize_arrow(queries[0].literal_sql, table)],
+                staleness_ms=int(response.headers.get("lockstep-staleness-ms", 0)),
+            )
         answer = response.parse_json()
         literal_statements = [query.literal_sql for query in queries]
-        return answer["version"], list(map(summarize_json, literal_statements, answer["results"]))
+        return replace(
+            page,
+            version=answer["version"],
+            results=list(map(summarize_json, literal_statements, answer["results"])),
+            staleness_ms=answer.get("staleness_ms", 0),
+        )
 
-    def _read_from_postgres(
-        self, page: Page, token: str, queries: list[Query]
-    ) -> tuple[int, list[Result]]:
+    def _read_from_postgres(self, page: Page, token: str, queries: list[Query]) -> Page:
         """A session keeps its prepared statements while its zone and search path change."""
         try:
             connection = self._connections.pop(token, None) or self._recording.connect_postgres(
@@ -146,7 +148,10 @@ class PageReader:
             )
             try:
                 results = self._run_transaction(connection, page, queries)
-                (version,) = connection.execute("SHOW lockstep.read_version").fetchall()[0]
+                version, staleness_ms = (
+                    int(connection.execute(f"SHOW lockstep.{name}").fetchall()[0][0] or 0)
+                    for name in ("read_version", "staleness_ms")
+                )
             except psycopg.Error:
                 connection.close()
                 raise
@@ -156,13 +161,14 @@ class PageReader:
             is_retryable = is_stale or error.sqlstate in RETRYABLE_SQL_STATES
             raise QueryError(error.sqlstate, str(error), is_retryable) from error
         self._connections[token] = connection
-        return int(version), results
+        return replace(page, version=version, results=results, staleness_ms=staleness_ms)
 
     def _run_transaction(
         self, connection: psycopg.Connection, page: Page, queries: list[Query]
     ) -> list[Result]:
         settings = {"TimeZone": page.time_zone, "search_path": page.dataset}
-        settings |= {f"lockstep.{name}": value for name, value in page.selector.items()}
+        for name, value in page.selector.items():
+            settings[f"lockstep.{name.removesuffix('_ms')}"] = value
         results = []
         with connection.transaction():
             for name, value in settings.items():

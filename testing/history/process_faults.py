@@ -29,6 +29,7 @@ FAULT_KINDS = [
     "store-kill",
     "store-pause",
     "catalog-kill",
+    "catalog-pause",
 ]
 
 

@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--retention-s", type=int, default=60)
     parser.add_argument("--max-row-count", type=int, default=40_000, help="of one operation")
     parser.add_argument("--rate-factor", type=float, default=1, help="shortens clients' pauses")
-    parser.add_argument("--node-count", type=int, default=3)
+    parser.add_argument("--node-count", type=int, default=4)
     parser.add_argument("--heap-size", default="1g")
     parser.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS)
     arguments, cluster_options = parser.parse_known_args()
@@ -44,7 +44,8 @@ def record_history(arguments: argparse.Namespace, path: Path) -> None:
             f"--retention={arguments.retention_s}s",
             f"--jvm-option=-Xmx{arguments.heap_size}",
             *("--node-option=cache-size=128MiB", "--node-option=query-memory=512MiB"),
-            *("--node-option=compacted-file-size=16MiB", "--node-option=fragment-rows=20000"),
+            *("--node-option=compacted-file-size=8MiB", "--node-option=fragment-rows=20000"),
+            "--node-option=shard-size=64KiB",
             *arguments.cluster_options,
         )
         nodes = cluster.list_processes("node")
@@ -72,6 +73,7 @@ def print_verdict(path: Path) -> bool:
                 counts["rows"] += operation.rows.row_count if operation.rows else 0
         elif isinstance(event, Page):
             counts[f"{event.interface} statements"] += len(event.results)
+            counts["stale pages"] += bool(event.staleness_ms)
         elif isinstance(event, Expiry | Fault):
             counts[f"{type(event).__name__.lower()} events"] += 1
     print("Recorded:", dict(sorted(counts.items())), flush=True)

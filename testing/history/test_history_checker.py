@@ -41,11 +41,12 @@ HISTORY: list[Event] = [
     Mechanisms({"fragments": 3}),
 ]
 OLD_PAGE = replace(create_page(6, 2, 100), selector={"version": 2}, expected_version=2)
+STALE_PAGE = replace(create_page(6, 2, 100), selector={"max_staleness_ms": 4000}, staleness_ms=3000)
 FALSE_REFUSAL = replace(create_write("other", "accounts", 7, 4), state="refused", version=None)
 
 
 def test_accepts_correct_history() -> None:
-    assert not check_history([*HISTORY, OLD_PAGE]).violations
+    assert not check_history([*HISTORY, OLD_PAGE, STALE_PAGE]).violations
 
 
 def test_applies_commit_whose_client_gave_up() -> None:
@@ -70,6 +71,9 @@ def test_expires_no_recent_row() -> None:
         ("SELECTED_VERSION", replace(OLD_PAGE, expected_version=3)),
         ("FRESHNESS", create_page(3.8, 2, 100)),
         ("FRESHNESS", replace(create_page(3, 2, 100), selector={"min_version": 3})),
+        ("FRESHNESS", replace(STALE_PAGE, staleness_ms=2000)),
+        ("STALENESS", replace(STALE_PAGE, staleness_ms=5000)),
+        ("STALENESS", replace(STALE_PAGE, selector={})),
         ("DURABILITY", Lookup("second", "get", "absent", None)),
         ("SINGLE_OUTCOME", Lookup("first", "replay", "committed", 7)),
         ("SINGLE_OUTCOME", Lookup("first", "replay", "reused", None)),
