@@ -1,6 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.format.table.LayoutSummary;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,8 +21,18 @@ final class HistoryLevels {
 
   private static final int SERIES_COUNT = 3;
 
-  /** By tier, the files of a key that one merge combines. Each tier writes a row once more. */
+  /** The most files of a key that one merge combines. */
+  static final int MAX_FAN_IN = 16;
+
+  /** By tier, the fewest. Each tier writes a row once more. */
   private static final List<Integer> FAN_INS = List.of(4, 6, 10, 16);
+
+  /**
+   * By tier, the time range from which the fewest suffice, at the default size of files. A fast
+   * table needs larger partitions from the same tiers, and its recent files are in the caches.
+   */
+  private static final List<Duration> MIN_TIME_SPANS =
+      List.of(Duration.ofMinutes(10), Duration.ofHours(2), Duration.ofDays(1), Duration.ZERO);
 
   /** The tiers share the 20 low bits of a position. */
   private static final int POSITION_BITS_PER_TIER = 5;
@@ -72,7 +83,14 @@ final class HistoryLevels {
     return FAN_INS.size() * SERIES_COUNT + (level - 1) % SERIES_COUNT + 1;
   }
 
-  static int getFanIn(int level) {
+  static Duration getMinTimeSpan(int level, FileWeights weights) {
+    return MIN_TIME_SPANS
+        .get(getTier(level))
+        .multipliedBy(weights.getMaxOutputWeight())
+        .dividedBy(DatasetCompactor.DEFAULT_MAX_OUTPUT_BYTES);
+  }
+
+  static int getMinFanIn(int level) {
     return FAN_INS.get(getTier(level));
   }
 

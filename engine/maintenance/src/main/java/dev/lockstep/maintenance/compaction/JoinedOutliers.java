@@ -33,7 +33,7 @@ record JoinedOutliers(List<FileEntry> files, Bounds bounds) {
   /**
    * They are rewritten for each cell that they overlap, which this bounds relative to the group.
    */
-  private static final int GROUP_WEIGHT_DIVISOR = 4;
+  private static final int GROUP_WEIGHT_DIVISOR = 2;
 
   /** The least share of a sealed file's time range that makes its rewrite worthwhile. */
   private static final double MIN_TIME_SHARE = 0.25;

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -30,8 +29,11 @@ import java.util.stream.Stream;
  * filled from the oldest file, so removing one changes no other, and all nodes find the same ones.
  */
 final class TierPlanner {
-  /** Above the files that wait for the last tier in a table of any size. */
-  private static final int MAX_LISTED_FILE_COUNT = 16_384;
+  /** A level with more files is planned for one key range at a time. */
+  private static final int MAX_LISTED_FILE_COUNT = 2_048;
+
+  /** That range has this many files of each partition. */
+  private static final int FILES_PER_KEY_RANGE = 64;
 
   /** The history of an existing table is converted from its oldest files, this many at a time. */
   private static final int MAX_LISTED_SEALED_COUNT = 512;
@@ -138,17 +140,11 @@ final class TierPlanner {
   private List<TierGroup> listFiles(int level) {
     boolean isFirstTier = HistoryLevels.isFirstTier(level);
     List<TierGroup> files =
-        table
-            .listEntries(
-                summary -> summary.layout().getLevelBytes(level) > 0,
-                entry ->
-                    !entry.isDelete()
-                        && FileWeights.getFile(entry).level() == level
-                        && isMergeable(entry),
-                isFirstTier ? MAX_LISTED_SEALED_COUNT : MAX_LISTED_FILE_COUNT)
-            .stream()
-            .flatMap(entry -> TierGroup.ofFile(entry, keyColumn, timeColumn).stream())
-            .toList();
+        listFiles(
+            level, Filter.all(), isFirstTier ? MAX_LISTED_SEALED_COUNT : MAX_LISTED_FILE_COUNT);
+    if (files.size() == MAX_LISTED_FILE_COUNT) {
+      files = listFiles(level, selectKeyRange(files), MAX_LISTED_FILE_COUNT);
+    }
     Comparator<TierGroup> byPosition = Comparator.comparingLong(TierGroup::getPosition);
     return files.stream()
         .sorted(
@@ -158,10 +154,45 @@ final class TierPlanner {
         .toList();
   }
 
+  private List<TierGroup> listFiles(int level, Filter keys, int limit) {
+    return table
+        .listEntries(
+            summary -> summary.layout().getLevelBytes(level) > 0 && keys.mayMatch(summary.bounds()),
+            entry ->
+                !entry.isDelete()
+                    && FileWeights.getFile(entry).level() == level
+                    && entry.content().mayMatch(keys)
+                    && isMergeable(entry),
+            limit)
+        .stream()
+        .flatMap(entry -> TierGroup.ofFile(entry, keyColumn, timeColumn).stream())
+        .toList();
+  }
+
+  /**
+   * Returns the keys of some adjacent files of one partition among the oldest {@code files}. Their
+   * merges remove them, and so move the next range. The first files could be ones that stay.
+   */
+  private Filter selectKeyRange(List<TierGroup> files) {
+    List<TierGroup> newestFirst =
+        files.stream().sorted(Comparator.comparingLong(TierGroup::getPosition).reversed()).toList();
+    TierGroup range = newestFirst.getFirst();
+    for (TierGroup file : newestFirst.subList(1, FILES_PER_KEY_RANGE)) {
+      if (file.maxKey().compareTo(range.minKey()) > 0) {
+        break;
+      }
+      range = range.combineWith(file);
+    }
+    return new Filter.Range(keyColumn.id(), range.minKey(), true, range.maxKey(), true);
+  }
+
   private boolean isMergeable(FileEntry entry) {
     DataFile file = FileWeights.getFile(entry);
     ColumnBounds keys = file.bounds().findColumn(keyColumn.id());
-    boolean hasOneKey = keys != null && Objects.equals(keys.min(), keys.max());
+    if (keys == null || keys.min() == null || keys.max() == null) {
+      return false;
+    }
+    boolean hasOneKey = keys.min().equals(keys.max());
     return entry.isCompacted()
         && file.findImportUri().isEmpty()
         && file.importIds().size() <= MAX_IMPORT_ID_COUNT
@@ -181,7 +212,7 @@ final class TierPlanner {
   }
 
   private List<TierGroup> groupFiles(List<TierGroup> files, int level, long presentTime) {
-    int fanIn = HistoryLevels.getFanIn(level);
+
     List<TierGroup> dueGroups = new ArrayList<>();
     NavigableMap<Value, TierGroup> openGroupsByMinKey = new TreeMap<>();
     for (TierGroup file : files) {
@@ -198,24 +229,37 @@ final class TierPlanner {
           Stream.concat(overlapping.stream(), Stream.of(file))
               .reduce(TierGroup::combineWith)
               .orElseThrow();
-      boolean isTooDeep = joined.computeDepth() > fanIn;
+      int depth = joined.computeDepth();
+      boolean isTooDeep =
+          overlapping.stream().anyMatch(group -> isFull(group) && depth > group.computeDepth());
       if (isTooDeep
           || exceedsLimits(joined, level)
           || overlapping.stream().anyMatch(group -> hasPartitionBetween(group, file))) {
         // A shallower neighbor of a full group can take the file once that group is gone.
         overlapping.stream()
-            .filter(group -> group.computeDepth() >= (isTooDeep ? fanIn : 2))
+            .filter(group -> isTooDeep ? isFull(group) : group.computeDepth() > 1)
             .forEach(dueGroups::add);
         joined = file;
       }
       openGroupsByMinKey.put(joined.minKey(), joined);
     }
     openGroupsByMinKey.values().stream()
-        .filter(group -> group.computeDepth() == fanIn)
+        .filter(this::isFull)
         .filter(
             group -> (double) presentTime - group.maxTime() >= MIN_AGE_SHARE * group.getTimeSpan())
         .forEach(dueGroups::add);
     return dueGroups;
+  }
+
+  private boolean isFull(TierGroup group) {
+    int level = group.getLevel();
+    Duration minSpan = HistoryLevels.getMinTimeSpan(level, weights);
+    boolean isShort =
+        timeColumn
+            .filter(column -> group.getTimeSpan() < RowTimes.toColumnUnits(minSpan, column))
+            .isPresent();
+    return group.computeDepth()
+        >= (isShort ? HistoryLevels.MAX_FAN_IN : HistoryLevels.getMinFanIn(level));
   }
 
   private boolean exceedsLimits(TierGroup group, int level) {

@@ -22,6 +22,7 @@ import dev.lockstep.maintenance.MergeHelper;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,7 @@ class TierTest {
   private final LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(42);
   private MaintainedWarehouse warehouse;
   private TableName table;
+  private double secondsPerDay = 86_400;
 
   @BeforeEach
   void startWarehouse(@TempDir Path directory) {
@@ -134,6 +136,19 @@ class TierTest {
     assertThat(listFiles(selectDays(0, 2)))
         .allMatch(file -> file.level() == FIRST_TIER_LEVEL)
         .doesNotContainAnyElementsOf(listFiles(selectDays(10, 21)));
+  }
+
+  @Test
+  void mergesMoreFilesAtOnceInFastTable() {
+    secondsPerDay = 0.001;
+    appendSealedDays(0, HistoryLevels.MAX_FAN_IN, /* lateShare= */ 0);
+    assertThat(mergeGroup()).isFalse();
+
+    appendSealedDays(HistoryLevels.MAX_FAN_IN, HistoryLevels.MAX_FAN_IN + 1, /* lateShare= */ 0);
+    compactTable();
+
+    assertThat(warehouse.metrics.tierMergeCount.sum()).isOne();
+    assertThat(listFiles(Filter.equalTo(TENANT, Value.ofLong(5_000)))).hasSize(2);
   }
 
   @Test
@@ -239,7 +254,11 @@ class TierTest {
           day
               + random.nextDouble()
               - (random.nextDouble() < lateShare ? random.nextDouble(3, 7) : 0);
-      String time = firstDay.atStartOfDay().plusSeconds((long) (days * 86_400)).toString();
+      String time =
+          firstDay
+              .atStartOfDay()
+              .plus((long) (days * secondsPerDay * 1e6), ChronoUnit.MICROS)
+              .toString();
       rows.add(List.of(tenants.getAsLong(), time, CompactionTest.generatePayload(random, 24)));
     }
     warehouse.commit(stager -> List.of(warehouse.stageRows(stager.withoutPacking(), table, rows)));
