@@ -171,6 +171,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [direct-puts](direct-puts.md): PUTs and ranged GETs without the SDK's pipeline
 - [miss-priority](miss-priority.md): Commits before cache misses
 - [store-replication](store-replication.md): Replicating the bundled store
+- [store-members](store-members.md): Adding and removing members online, and zones
+- [store-routing](store-routing.md): Sending requests to a member that has the object
 - [store-scrub](store-scrub.md): Scrubbing the bundled store
 - [store-tombstones](store-tombstones.md): Purging its tombstones
 - [store-identity](store-identity.md): Detecting a copy or an old disk
@@ -203,6 +205,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [correctness-cost](correctness-cost.md): What the fixes after 0.3.0 cost at the reference load
 - [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
 - [real-rate-machines](real-rate-machines.md): The real data rate and ten times the load on 330 machines
+- [shards-on-machines](shards-on-machines.md): The busiest dataset on twelve one-core machines
 - [telemetry-workload](telemetry-workload.md): Checking 3.6 million rows a second, and where their time goes
 - [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
 
