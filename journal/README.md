@@ -116,6 +116,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [fair-shares](fair-shares.md): Sharing a node among tenants
 - [quotas](quotas.md): Optional limits on a tenant
 - [query-log](query-log.md): The query log, and metrics by dataset
+- [system-tables](system-tables.md): System tables, the console and deployment files
 - [event-loop](event-loop.md): Queueing and refusing queries before they are parsed
 - [query-batches](query-batches.md): Goodput and fairness on a saturated core
 - [memory-budget](memory-budget.md): One budget for requests and caches

@@ -10,4 +10,4 @@
 **Why no fix is possible.** The timestamp types hold microseconds, so the only other choice is a refusal. That would refuse `Instant.now()` and most clock readings of pandas, which the manual has always accepted. Where dropping the fraction would merge rows or choose a column's type, it is refused.
 An empty row has no value to store, and the table can hold no such row. Spreadsheets write their unused rows in this way, so a refusal would refuse ordinary files. `empty_rows=null` makes it an error.
 
-**Manual.** [Values](../../docs/guides/ingest.md#values) and [empty rows](../../docs/guides/ingest.md#empty-rows).
+**Manual.** [Values](../../docs/reference/input-formats.md#values) and [empty rows](../../docs/reference/input-formats.md#empty-rows).

@@ -16,7 +16,7 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
-        <include>testing/chaos/README.md</include>
+        <include>testing/*/README.md</include>
         <include>testing/postgresql/*.md</include>
         <include>bin/*.sh</include>
       </includes>
