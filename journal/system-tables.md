@@ -30,7 +30,7 @@ Three nodes, the store and the generator on two cores of a machine with a load a
 | `query_log`, the slowest 50 | 18 | 16 to 22 |
 | `/metrics` with 693 tables | 105 | 33 to 40 |
 
-MANY_NODES
+Merging the history of 300 members, which one server in the same process stood for, took 131 to 530 ms for all 30 minutes, and 13 to 32 ms for the last 40 s that a refresh reads.
 Nothing was measured at the real commit rate, or on 300 machines.
 
 ## The console

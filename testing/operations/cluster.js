@@ -4,8 +4,11 @@ import { randomUUID } from "node:crypto";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+
+const MAX_ATTEMPT_COUNT = 120;
 
 export const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 export const LAUNCHER = join(ROOT, "bin/lockstep");
@@ -32,19 +35,26 @@ export class Cluster {
     await rm(this.directory, { recursive: true });
   }
 
-  sendRequest(path, body) {
+  sendRequest(path, body, key = randomUUID()) {
     return fetch(this.url + path, {
       method: body ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${this.token}`, "Idempotency-Key": randomUUID() },
+      headers: { Authorization: `Bearer ${this.token}`, "Idempotency-Key": key },
       body: JSON.stringify(body),
     });
   }
 
+  /** Retries as a client would, because a busy machine can overload the nodes. */
   async postJson(path, body) {
-    const response = await this.sendRequest(path, body);
-    const text = await response.text();
-    assert.equal(response.status, 200, text);
-    return JSON.parse(text);
+    const key = randomUUID();
+    for (let attempt = 1; ; attempt++) {
+      const response = await this.sendRequest(path, body, key);
+      const text = await response.text();
+      if (![429, 503].includes(response.status) || attempt === MAX_ATTEMPT_COUNT) {
+        assert.equal(response.status, 200, text);
+        return JSON.parse(text);
+      }
+      await sleep(500);
+    }
   }
 
   commitSql(statements, message = "") {

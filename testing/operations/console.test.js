@@ -206,14 +206,25 @@ describe("the console", () => {
     await page.getByRole("row", { name: /runaway.*cancelled/ }).waitFor();
   });
 
-  it("reveals a slow node, and charts the latency", async () => {
+  it("reveals a slow node, and charts the latency", async (test) => {
     isLoaded = false;
     await load;
     const { name, pid } = cluster.nodes[1];
 
-    process.kill(pid, "SIGSTOP");
-    await sleep(1000);
-    process.kill(pid, "SIGCONT");
+    // A pause is reported for 30 s, so it repeats for as long as the browser needs.
+    const pauseNode = async () => {
+      process.kill(pid, "SIGSTOP");
+      await sleep(1000);
+      process.kill(pid, "SIGCONT");
+    };
+    let lastPause = pauseNode();
+    const timer = setInterval(() => {
+      lastPause = pauseNode();
+    }, 15_000);
+    test.after(() => {
+      clearInterval(timer);
+      return lastPause;
+    });
     const page = await signIn(cluster.token);
 
     await findProblem(page, `slow${name}`).waitFor();

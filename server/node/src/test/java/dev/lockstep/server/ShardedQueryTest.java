@@ -104,6 +104,12 @@ class ShardedQueryTest {
 
       runRoundsUntil(() -> gateway.readMetric("lockstep_shards") == 2);
       runRoundsUntilResident();
+      assertThat(
+              gateway
+                  .query(
+                      "SELECT any_value(key_column), count(DISTINCT node) > 1, min(end_key) = min(start_key) FROM information_schema.shards WHERE state = 'serving'")
+                  .expectRows())
+          .isEqualTo("[[\"customer\",true,true]]");
       assertThat(sumMetric("shard_loads_total")).isPositive();
       assertThat(sumMetric("shard_fragments_total")).isPositive();
 

@@ -1,5 +1,11 @@
 package dev.lockstep.server;
 
+import dev.lockstep.server.system.TableState;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.root.VersionIndex;
+import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.SnapshotResolver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -221,6 +227,29 @@ class SystemTablesTest {
     for (int index = 0; index < 2; index++) {
       RequestHistory history = cluster.getNode(index).getServices().metrics().getHistory();
       history.finishInterval(Instant.EPOCH, RequestHistory.INTERVAL, 0, Duration.ZERO);
+    }
+  }
+
+  @Test
+  void takesOnlyATableWithManyCommitsForStalled() {
+    gateway.commitSql("CREATE TABLE secret.busy (id INT)").expectOk();
+    for (int count = 0; count < 8; count++) {
+      gateway.commitSql("DELETE FROM secret.busy WHERE id = " + count).expectOk();
+    }
+    SnapshotResolver resolver = cluster.getNode(0).getServices().resolver();
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Latest())) {
+      VersionIndex versions = resolver.readVersionIndex();
+      Table busy = lease.getSnapshot().getTable(new TableName("secret", "busy"));
+      Table loadedOnce = lease.getSnapshot().getTable(new TableName("fleet", "events"));
+      Instant lastTime = versions.findCommitTime(busy.getContentVersion()).orElseThrow();
+      Instant nextDay = lastTime.plus(Duration.ofDays(1));
+
+      assertThat(TableState.classifyTable(busy, versions, lastTime.plusSeconds(30)))
+          .isEqualTo(TableState.OK);
+      assertThat(TableState.classifyTable(busy, versions, nextDay)).isEqualTo(TableState.STALLED);
+      assertThat(TableState.classifyTable(loadedOnce, versions, nextDay)).isEqualTo(TableState.OK);
+    } finally {
+      gateway.commitSql("DROP TABLE secret.busy").expectOk();
     }
   }
 

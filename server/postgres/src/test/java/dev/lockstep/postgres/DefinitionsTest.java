@@ -1,5 +1,10 @@
 package dev.lockstep.postgres;
 
+import java.util.Map;
+import java.time.Duration;
+import java.time.Instant;
+import dev.lockstep.server.metrics.LatencyHistogram;
+import dev.lockstep.server.metrics.RequestHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.root.Dataset;
@@ -121,6 +126,29 @@ class DefinitionsTest extends EndpointTestBase {
     assertSqlState("42P01", () -> query("SHOW CREATE TABLE missing"));
     assertSqlState("42000", () -> query("SHOW CREATE SCHEMA " + dataset));
     assertSqlState("42000", () -> query("SHOW CREATE TABLE SELECT 1"));
+  }
+
+  @Test
+  void countsTheQueriesAndCommitsOfThisPort() throws SQLException {
+    RequestHistory history = endpoint.node().getServices().metrics().getHistory();
+    history.finishInterval(Instant.EPOCH, RequestHistory.INTERVAL, 0, Duration.ZERO);
+    int startIndex = history.listIntervals().size();
+
+    execute("CREATE TABLE counted (id int)");
+    execute("INSERT INTO counted VALUES (1)");
+    query("SELECT id FROM counted");
+    history.finishInterval(Instant.EPOCH, RequestHistory.INTERVAL, 0, Duration.ZERO);
+
+    List<RequestHistory.Interval> intervals = history.listIntervals();
+    Map.of(RequestHistory.Kind.QUERY, 1, RequestHistory.Kind.COMMIT, 2)
+        .forEach(
+            (kind, expectedCount) -> {
+              LatencyHistogram latencies = new LatencyHistogram();
+              intervals
+                  .subList(startIndex, intervals.size())
+                  .forEach(interval -> latencies.addCounts(interval.outcomes().get(kind).latencies()));
+              assertThat(latencies.getCount()).as("%s", kind).isEqualTo(expectedCount.longValue());
+            });
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.lockstep.server.system;
 
+import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -43,13 +46,13 @@ final class ClusterRows {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int ELAPSED_INDEX = LiveTable.QUERY_LOG.getColumnIndex("elapsed_ms");
 
-  private final Membership membership;
+  private final Supplier<Collection<Member>> members;
   private final RpcClient rpcClient;
 
-  ClusterRows(NodeRows nodeRows, Membership membership, RpcServer rpcServer, RpcClient rpcClient) {
-    this.membership = membership;
+  ClusterRows(Function<NodeRowsRequest, List<List<@Nullable Object>>> ownRows, Supplier<Collection<Member>> members, RpcServer rpcServer, RpcClient rpcClient) {
+    this.members = members;
     this.rpcClient = rpcClient;
-    rpcServer.registerMethod(READ_NODE_ROWS, request -> encodeRows(nodeRows.readRows(request)));
+    rpcServer.registerMethod(READ_NODE_ROWS, request -> encodeRows(ownRows.apply(request)));
   }
 
   static QueryLogPart encodeRows(List<List<@Nullable Object>> rows) {
@@ -87,7 +90,7 @@ final class ClusterRows {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     collectRows(
         createRequest(principal, LiveTable.QUERY_LOG)
-            .setMaxRowCount(MAX_LOG_ROW_COUNT / ClusterStatements.listMembers(membership).size()),
+            .setMaxRowCount(MAX_LOG_ROW_COUNT / members.get().size()),
         rows::add,
         member -> rows.add(QueryLog.describeUnreachableNode(member.name())));
     return rows;
@@ -101,7 +104,7 @@ final class ClusterRows {
             .setMaxRowCount(
                 Math.min(
                     maxRowCount,
-                    MAX_LOG_ROW_COUNT / ClusterStatements.listMembers(membership).size()))
+                    MAX_LOG_ROW_COUNT / members.get().size()))
             .setStartMillis(startTime.toEpochMilli())
             .setSelectsSlowest(true),
         rows::add,
@@ -124,7 +127,7 @@ final class ClusterRows {
       Consumer<Member> unreachableConsumer) {
     Map<Member, CompletableFuture<QueryLogPart>> responses =
         new TreeMap<>(Comparator.comparing(Member::name));
-    for (Member member : ClusterStatements.listMembers(membership)) {
+    for (Member member : members.get()) {
       responses.put(
           member,
           rpcClient.startCall(member.rpcAddress(), READ_NODE_ROWS, request.build(), TIMEOUT));

@@ -1,5 +1,6 @@
 package dev.lockstep.server.system;
 
+import dev.lockstep.server.query.ClusterStatements;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.cluster.membership.Membership;
@@ -40,7 +41,7 @@ public final class SystemTables {
       RpcClient rpcClient) {
     this.resolver = resolver;
     this.membership = membership;
-    this.clusterRows = new ClusterRows(nodeRows, membership, rpcServer, rpcClient);
+    this.clusterRows = new ClusterRows(nodeRows::readRows, () -> ClusterStatements.listMembers(membership), rpcServer, rpcClient);
     this.storage = new TableStorage(resolver, membership, rpcServer, rpcClient);
   }
 

@@ -11,7 +11,7 @@ import java.time.Instant;
 import java.util.Optional;
 
 /** Whether the writers and the compaction of a table keep up. */
-enum TableState {
+public enum TableState {
   OK,
   /** It had frequent commits, which have stopped. */
   STALLED,
@@ -20,12 +20,12 @@ enum TableState {
   /** Its backlog is above that limit. */
   THROTTLED;
 
-  static final Duration MIN_STALL_TIME = Duration.ofSeconds(30);
+  private static final Duration MIN_STALL_TIME = Duration.ofSeconds(30);
 
   /** A table has stalled once it is idle for twice as long as this many commits last took. */
-  static final int SAMPLED_COMMIT_COUNT = 8;
+  private static final int SAMPLED_COMMIT_COUNT = 8;
 
-  static TableState classifyTable(Table table, VersionIndex versions, Instant now) {
+  public static TableState classifyTable(Table table, VersionIndex versions, Instant now) {
     if (table.getBacklog() > BacklogThrottle.MAX_BACKLOG) {
       return THROTTLED;
     }

@@ -884,7 +884,7 @@ paths:
         "200":
           description: A static file.
           content:
-            "*/*":
+            text/html:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
