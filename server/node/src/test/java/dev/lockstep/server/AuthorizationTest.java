@@ -24,10 +24,10 @@ class AuthorizationTest extends SingleNodeTest {
   }
 
   @Test
-  void requiresATokenOnEveryOperationExceptTheProbes() {
-    Set<String> publicPaths = Set.of("/health", "/ready", "/openapi.yaml");
+  void requiresATokenOnEveryOperationExceptProbesAndStaticFiles() {
+    Set<String> publicPaths = Set.of("/health", "/ready", "/openapi.yaml", "/ui", "/ui/", "/ui/main.js");
     for (Route route : cluster.getNode(0).getRoutes()) {
-      String path = route.template().replaceAll("\\{\\w+}", "x");
+      String path = route.template().replace("{file}", "main.js").replaceAll("\\{\\w+}", "x");
       for (String token : List.of("", "not-a-token")) {
         ApiResponse response = client.withToken(token).send(route.method(), path, "");
         if (publicPaths.contains(path)) {

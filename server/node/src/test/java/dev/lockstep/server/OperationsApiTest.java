@@ -39,7 +39,6 @@ class OperationsApiTest extends SingleNodeTest {
     }
 
     assertThat(cluster.getNode(0).getRoutes())
-        .filteredOn(route -> !route.template().startsWith("/ui/"))
         .map(route -> "%s %s %s".formatted(route.method(), route.template(), route.requiresToken()))
         .containsExactlyInAnyOrderElementsOf(documented);
     assertThat(OpenApiDocument.ROOT.at("/components/schemas/Error/properties/code/enum"))

@@ -883,9 +883,28 @@ paths:
       responses:
         "200":
           description: A static file.
-          content:
-            text/html:
-              schema: {type: string}
+          content: {text/html: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /ui/:
+    get:
+      operationId: getConsoleWithSlash
+      summary: The same as /ui.
+      security: []
+      responses:
+        "200":
+          description: A static file.
+          content: {text/html: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /ui/{file}:
+    get:
+      operationId: getConsoleFile
+      summary: Get a file of the web console.
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: A static file.
+          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}}
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
