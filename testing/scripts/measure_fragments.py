@@ -141,7 +141,9 @@ def measure_statements(loader_url: str, urls: list[str], admin_token: str) -> No
         times_ms = []
         for _ in range(4):
             with ThreadPoolExecutor(len(urls)) as pool:
-                list(pool.map(lambda url: post_json(f"{url}/v1/cache/clear", admin_token, {}), urls))
+                list(
+                    pool.map(lambda url: post_json(f"{url}/v1/cache/clear", admin_token, {}), urls)
+                )
             times_ms.append(time_statement(urls[0], token, next(runs), rows))
         warm_ms = [time_statement(urls[0], token, next(runs), rows) for _ in range(WARM_RUN_COUNT)]
         columns = [times_ms[:1], times_ms[1:], warm_ms, [statistics.median(warm_ms)]]
