@@ -25,7 +25,8 @@ class AuthorizationTest extends SingleNodeTest {
 
   @Test
   void requiresATokenOnEveryOperationExceptProbesAndStaticFiles() {
-    Set<String> publicPaths = Set.of("/health", "/ready", "/openapi.yaml", "/ui", "/ui/", "/ui/main.js");
+    Set<String> publicPaths =
+        Set.of("/health", "/ready", "/openapi.yaml", "/ui", "/ui/", "/ui/main.js");
     for (Route route : cluster.getNode(0).getRoutes()) {
       String path = route.template().replace("{file}", "main.js").replaceAll("\\{\\w+}", "x");
       for (String token : List.of("", "not-a-token")) {

@@ -1,20 +1,20 @@
 package dev.lockstep.server;
 
-import dev.lockstep.server.system.TableState;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.root.VersionIndex;
-import dev.lockstep.commit.retention.VersionSelector;
-import dev.lockstep.commit.retention.SnapshotLease;
-import dev.lockstep.commit.retention.SnapshotResolver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.cluster.membership.Duty;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
+import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.RunningJobs;
 import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.server.metrics.RequestHistory;
+import dev.lockstep.server.system.TableState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

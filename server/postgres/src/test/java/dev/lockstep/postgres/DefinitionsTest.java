@@ -1,10 +1,5 @@
 package dev.lockstep.postgres;
 
-import java.util.Map;
-import java.time.Duration;
-import java.time.Instant;
-import dev.lockstep.server.metrics.LatencyHistogram;
-import dev.lockstep.server.metrics.RequestHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.format.root.Dataset;
@@ -15,10 +10,15 @@ import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.live.LiveTable;
+import dev.lockstep.server.metrics.LatencyHistogram;
+import dev.lockstep.server.metrics.RequestHistory;
 import dev.lockstep.transaction.sql.SqlStatements;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DefinitionsTest extends EndpointTestBase {
@@ -136,17 +136,19 @@ class DefinitionsTest extends EndpointTestBase {
 
     execute("CREATE TABLE counted (id int)");
     execute("INSERT INTO counted VALUES (1)");
+    execute("BEGIN; INSERT INTO counted VALUES (2); INSERT INTO counted VALUES (3); COMMIT");
     query("SELECT id FROM counted");
     history.finishInterval(Instant.EPOCH, RequestHistory.INTERVAL, 0, Duration.ZERO);
 
     List<RequestHistory.Interval> intervals = history.listIntervals();
-    Map.of(RequestHistory.Kind.QUERY, 1, RequestHistory.Kind.COMMIT, 2)
+    Map.of(RequestHistory.Kind.QUERY, 1, RequestHistory.Kind.COMMIT, 3)
         .forEach(
             (kind, expectedCount) -> {
               LatencyHistogram latencies = new LatencyHistogram();
               intervals
                   .subList(startIndex, intervals.size())
-                  .forEach(interval -> latencies.addCounts(interval.outcomes().get(kind).latencies()));
+                  .forEach(
+                      interval -> latencies.addCounts(interval.outcomes().get(kind).latencies()));
               assertThat(latencies.getCount()).as("%s", kind).isEqualTo(expectedCount.longValue());
             });
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** This node's latencies and load in the last 30 minutes, by interval. Thread-safe. */
 public final class RequestHistory {
@@ -72,12 +72,12 @@ public final class RequestHistory {
     }
   }
 
-  /** Runs and records a commit of the PostgreSQL port, and returns its version. */
-  public long timeCommit(LongSupplier commit) {
+  /** Runs and records a commit of the PostgreSQL port. */
+  public <T> T timeCommit(Supplier<T> commit) {
     long startNanos = System.nanoTime();
     int status = HttpURLConnection.HTTP_OK;
     try {
-      return commit.getAsLong();
+      return commit.get();
     } catch (RuntimeException e) {
       status = getStatus(e);
       throw e;

@@ -1,13 +1,9 @@
 package dev.lockstep.server.system;
 
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.cluster.membership.Member;
-import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
@@ -18,18 +14,20 @@ import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.NodeRowsRequest;
 import dev.lockstep.server.proto.QueryLogPart;
-import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.server.query.QueryLog;
 import dev.lockstep.server.query.ValueCodec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link NodeRows} of all nodes, with one concurrent call to each. */
@@ -49,7 +47,11 @@ final class ClusterRows {
   private final Supplier<Collection<Member>> members;
   private final RpcClient rpcClient;
 
-  ClusterRows(Function<NodeRowsRequest, List<List<@Nullable Object>>> ownRows, Supplier<Collection<Member>> members, RpcServer rpcServer, RpcClient rpcClient) {
+  ClusterRows(
+      Function<NodeRowsRequest, List<List<@Nullable Object>>> ownRows,
+      Supplier<Collection<Member>> members,
+      RpcServer rpcServer,
+      RpcClient rpcClient) {
     this.members = members;
     this.rpcClient = rpcClient;
     rpcServer.registerMethod(READ_NODE_ROWS, request -> encodeRows(ownRows.apply(request)));
@@ -101,10 +103,7 @@ final class ClusterRows {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     collectRows(
         createRequest(principal, LiveTable.QUERY_LOG)
-            .setMaxRowCount(
-                Math.min(
-                    maxRowCount,
-                    MAX_LOG_ROW_COUNT / members.get().size()))
+            .setMaxRowCount(Math.min(maxRowCount, MAX_LOG_ROW_COUNT / members.get().size()))
             .setStartMillis(startTime.toEpochMilli())
             .setSelectsSlowest(true),
         rows::add,

@@ -1,6 +1,5 @@
 package dev.lockstep.server.system;
 
-import dev.lockstep.server.query.ClusterStatements;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.cluster.membership.Membership;
@@ -17,6 +16,7 @@ import dev.lockstep.query.live.LiveRows;
 import dev.lockstep.query.live.LiveTable;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
+import dev.lockstep.server.query.ClusterStatements;
 import dev.lockstep.transaction.history.CommitLog;
 import java.time.Instant;
 import java.util.Arrays;
@@ -41,7 +41,12 @@ public final class SystemTables {
       RpcClient rpcClient) {
     this.resolver = resolver;
     this.membership = membership;
-    this.clusterRows = new ClusterRows(nodeRows::readRows, () -> ClusterStatements.listMembers(membership), rpcServer, rpcClient);
+    this.clusterRows =
+        new ClusterRows(
+            nodeRows::readRows,
+            () -> ClusterStatements.listMembers(membership),
+            rpcServer,
+            rpcClient);
     this.storage = new TableStorage(resolver, membership, rpcServer, rpcClient);
   }
 

@@ -34,7 +34,8 @@ class ClusterRowsTest {
   @AutoClose private final RpcClient client = new RpcClient(SECURITY, MonotonicClock.SYSTEM);
   private final ClusterRows rows =
       new ClusterRows(
-          request -> MergedHistory.listNodeRows(history, Instant.ofEpochMilli(request.getStartMillis())),
+          request ->
+              MergedHistory.listNodeRows(history, Instant.ofEpochMilli(request.getStartMillis())),
           () -> members,
           server,
           client);
@@ -62,7 +63,8 @@ class ClusterRowsTest {
     for (int status : List.of(400, 409, 429, 429, 500, 503, 503)) {
       history.recordOutcome(RequestHistory.Kind.QUERY, status, 1);
     }
-    history.finishInterval(Instant.ofEpochSecond(10L * index), RequestHistory.INTERVAL, 0, Duration.ZERO);
+    history.finishInterval(
+        Instant.ofEpochSecond(10L * index), RequestHistory.INTERVAL, 0, Duration.ZERO);
   }
 
   @Test

@@ -239,6 +239,13 @@ record WriteRunner(
   }
 
   private CommitResult commitRequest(CommitRequest request, Cancellation cancellation) {
-    return services.transactions().commit(request, ClientConnection.ALWAYS_OPEN, cancellation);
+    return services
+        .metrics()
+        .getHistory()
+        .timeCommit(
+            () ->
+                services
+                    .transactions()
+                    .commit(request, ClientConnection.ALWAYS_OPEN, cancellation));
   }
 }
