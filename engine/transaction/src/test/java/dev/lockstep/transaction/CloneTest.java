@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +78,32 @@ class CloneTest extends WarehouseTestBase {
         .isNotNull();
     assertThat(readTable("fleet.old")).containsExactlyInAnyOrder("1|5", "2|6", "10|8");
     assertThat(readTable("fleet.trips")).isEmpty();
+  }
+
+  /** Both tables have the same index nodes and entry ids, but not the same deleted rows. */
+  @Test
+  void keepsTheRowsThatItsSourceDeletesLater() {
+    warehouse.execute("CREATE TABLE fleet.events (id INT, n INT)");
+    for (int commit = 0; commit < 5; commit++) {
+      warehouse.commit(
+          BaseVersion.LATEST,
+          IntStream.range(0, 30)
+              .mapToObj(
+                  id ->
+                      TestWarehouse.createAppend(
+                          "fleet.events", "{'id':%d,'n':1},{'id':%d,'n':2}".formatted(id, id)))
+              .flatMap(
+                  append ->
+                      Stream.of(append, TestWarehouse.createDelete("fleet.events", "id = -1")))
+              .toArray(Operation[]::new));
+    }
+    long version = warehouse.getLatestVersion();
+    warehouse.execute("DELETE FROM fleet.events WHERE n = 1");
+    assertThat(readTable("fleet.events")).hasSize(150);
+
+    warehouse.execute("CREATE TABLE fleet.old CLONE fleet.events AT VERSION " + version);
+
+    assertThat(readTable("fleet.old")).hasSize(300);
   }
 
   @Test

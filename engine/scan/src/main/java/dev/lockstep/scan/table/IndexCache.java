@@ -31,8 +31,13 @@ public final class IndexCache {
 
   private static final IndexNode EMPTY_NODE = new IndexNode(List.of(), List.of());
 
+  /**
+   * A clone has the nodes of its source, but must not share what is known about its deleted rows.
+   */
+  private record NodeKey(long tableId, NodeRef ref) {}
+
   private final FileStore store;
-  private final SlotMap<NodeRef, IndexNode> nodes;
+  private final SlotMap<NodeKey, IndexNode> nodes;
   private final StoredVectors storedVectors;
   private final SlotMap<Long, RecentKeys> recentKeysByTableId;
 
@@ -70,7 +75,7 @@ public final class IndexCache {
   private TableView openView(Table table, IndexNode otherRoot) {
     TableManifest manifest = table.getManifest();
     NodeRef indexRef = manifest.index();
-    CacheSlot<IndexNode> slot = indexRef == null ? null : getSlot(indexRef);
+    CacheSlot<IndexNode> slot = indexRef == null ? null : getSlot(table, indexRef);
     IndexNode index = slot == null ? EMPTY_NODE : slot.get();
     List<NodeRef> refs = new ArrayList<>(manifest.recentEntries());
     refs.add(manifest.schema());
@@ -204,7 +209,7 @@ public final class IndexCache {
     List<Subtree> subtrees = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getSubtrees(encoded)
-        .forEach((ref, summary) -> subtrees.add(new Subtree(ref, summary, getSlot(ref))));
+        .forEach((ref, summary) -> subtrees.add(new Subtree(ref, summary, getSlot(table, ref))));
     List<ScanEntry> entries = new ArrayList<>();
     TableManifest.FILE_INDEX
         .getValues(encoded)
@@ -222,9 +227,9 @@ public final class IndexCache {
     return node;
   }
 
-  CacheSlot<IndexNode> getSlot(NodeRef ref) {
+  CacheSlot<IndexNode> getSlot(Table table, NodeRef ref) {
     return ref.pack().isProvisional()
         ? new CacheSlot<>(store.getMemoryBudget())
-        : nodes.getSlot(ref);
+        : nodes.getSlot(new NodeKey(table.getId(), ref));
   }
 }

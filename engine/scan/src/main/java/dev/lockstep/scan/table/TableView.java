@@ -321,7 +321,7 @@ public final class TableView {
     List<CacheSlot<IndexNode>> nodes = new ArrayList<>();
     List<DataFile> files = new ArrayList<>();
     if (indexRef != null && !retained.contains(indexRef)) {
-      nodes.add(index.getSlot(indexRef));
+      nodes.add(index.getSlot(table, indexRef));
     }
     visitEntries(
         subtree ->
@@ -347,7 +347,7 @@ public final class TableView {
     List<CacheSlot<IndexNode>> nodes = new ArrayList<>();
     NodeRef indexRef = table.getManifest().index();
     if (indexRef != null) {
-      nodes.add(index.getSlot(indexRef));
+      nodes.add(index.getSlot(table, indexRef));
     }
     root.subtrees().forEach(subtree -> nodes.add(subtree.slot()));
     while (!nodes.isEmpty()) {
