@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,10 +75,21 @@ public final class Database implements AutoCloseable {
     Execution execution = new Execution(this, lastExecutionId.incrementAndGet(), timeout);
     executions.add(execution);
     execution.register(() -> executions.remove(execution));
-    Future<?> expiry =
-        timer.schedule(execution::expire, timeout.minus(elapsed).toMillis(), TimeUnit.MILLISECONDS);
-    execution.register(() -> expiry.cancel(false));
+    try {
+      Future<?> expiry =
+          timer.schedule(
+              execution::expire, timeout.minus(elapsed).toMillis(), TimeUnit.MILLISECONDS);
+      execution.register(() -> expiry.cancel(false));
+    } catch (RejectedExecutionException _) {
+      // A request can outlast the drain of its node.
+      execution.close();
+      throw createShutdownError();
+    }
     return execution;
+  }
+
+  private static LockstepException createShutdownError() {
+    return new LockstepException(ErrorCode.UNAVAILABLE, "the node is shutting down");
   }
 
   /** Both instances of a workload may use all its memory, since they are rarely full together. */
@@ -122,10 +134,8 @@ public final class Database implements AutoCloseable {
 
   @Override
   public void close() {
-    LockstepException shutdown =
-        new LockstepException(ErrorCode.UNAVAILABLE, "the node is shutting down");
-    executions.forEach(execution -> execution.abort(shutdown));
     timer.shutdownNow();
+    executions.forEach(execution -> execution.abort(createShutdownError()));
     idleConnections.closeConnections();
     supervisor.removeDatabase(id);
   }

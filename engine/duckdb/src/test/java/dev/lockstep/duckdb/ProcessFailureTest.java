@@ -54,6 +54,13 @@ final class ProcessFailureTest {
   }
 
   @Test
+  void refusesAnExecutionAfterItsCloseWithARetryableError() {
+    database.close();
+    assertFails(ErrorCode.UNAVAILABLE, "shutting down", () -> openExecution("late"));
+    openDatabase();
+  }
+
+  @Test
   void repeatsOtherQueriesAfterACrashAndQuarantinesItsShape() {
     Execution session = openExecution("session");
     session.setWorkload(Workload.WRITES);

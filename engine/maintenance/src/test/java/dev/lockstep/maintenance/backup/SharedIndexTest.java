@@ -23,6 +23,7 @@ import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.storage.InMemoryObjectStore;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,26 @@ final class SharedIndexTest extends BackupFixture {
     assertThat(warehouse.getTable(CLONE).getBacklog())
         .isEqualTo(warehouse.getTable(table).getBacklog());
     assertThat(warehouse.readRows(CLONE)).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void keepsTheDeletesOfACloneAndItsSourceApart() {
+    TableName source = warehouse.createTable("source", /* keyed= */ false);
+    // No file's bounds decide a delete, so scans cache which rows it removes.
+    List<List<Object>> rows =
+        LongStream.range(0, 3).mapToObj(id -> createRow(id, 1L, "row")).toList();
+    warehouse.commit(
+        stager ->
+            Stream.generate(() -> warehouse.stageRows(stager, source, rows))
+                .limit(FILE_COUNT)
+                .toList());
+    List<Change> changes = createClone(CLONE, source, warehouse.getLatest());
+    warehouse.commit(_ -> changes);
+
+    warehouse.deleteRows(CLONE, "id = 1");
+    assertThat(warehouse.readRows(CLONE)).hasSize(2 * FILE_COUNT);
+    warehouse.deleteRows(source, "id = 2");
+    assertThat(warehouse.readRows(source)).hasSize(2 * FILE_COUNT);
   }
 
   @Test
