@@ -96,8 +96,7 @@ record WriteDivider(StagingOrder order, WriteLayout layout) {
     ShardKey key =
         layout.key() != null
             ? layout.key()
-            : order.listColumns(rowCount).stream()
-                .findFirst()
+            : order.schema().findColumn(layout.keyName()).or(() -> order.listColumns(rowCount).stream().findFirst())
                 .flatMap(ShardKey::fromColumn)
                 .orElse(null);
     ColumnBuffer keys = findKeys(buffers, key);

@@ -82,7 +82,7 @@ class ShardedQueryTest {
               Duration.ofMinutes(1),
               /* compactedFileBytes= */ 1 << 20,
               /* fragmentRowsPerCore= */ 20,
-              new ShardOptions(/* shardBytes= */ 1 << 10, /* keyName= */ "")));
+              new ShardOptions(/* shardBytes= */ 1 << 10, /* keys= */ List.of())));
       gateway = cluster.startNode(Duty.INGEST, Duty.SEQUENCER, Duty.MAINTENANCE);
       Stream.generate(() -> cluster.startNode(Duty.QUERY)).limit(5).forEach(nodes::add);
       TestCluster.waitForMembers(6, gateway);

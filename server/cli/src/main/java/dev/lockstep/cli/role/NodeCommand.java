@@ -183,10 +183,10 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--shard-key",
-      paramLabel = "COLUMN",
-      description =
-          "Divide datasets by this column, if they have it. Give all nodes the same. Default: the column that most queries fix.")
-  private String shardKeyName = "";
+      split = ",",
+ paramLabel = "DATASET.COLUMN",
+ description = "The column that divides a dataset, whose name may contain *. Give all nodes the same. Default: the column that most queries fix.")
+  private List<String> shardKeys = List.of();
 
   @Option(
       names = "--disable",
@@ -279,7 +279,7 @@ public final class NodeCommand implements Callable<Integer> {
             slowQueryThreshold,
             compactedFileBytes,
             fragmentRowsPerCore,
-            new ShardOptions(shardBytes, shardKeyName)),
+            new ShardOptions(shardBytes, shardKeys)),
         confirmedTime,
         zone);
   }

@@ -47,7 +47,7 @@ final class ShardKeyVoter {
             .map(scan -> addRowFilter(scan, access))
             .toList();
     Map<String, String> claims = access.findTenant().map(Tenant::claims).orElse(Map.of());
-    String keyName = reporter.getOptions().keyName();
+    String keyName = reporter.getOptions().findKeyName(dataset);
     Optional<Vote> configured =
         ownScans.stream()
             .flatMap(

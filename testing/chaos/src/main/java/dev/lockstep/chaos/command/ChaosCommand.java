@@ -83,6 +83,8 @@ public final class ChaosCommand implements CommandPlugin {
             .withNodeOptions(Map.of("import-prefixes", ChaosRun.IMPORT_PREFIX))
             // Divides the scans of the large ledger among the nodes.
             .withNodeOptions(Map.of("fragment-rows", "50000"))
+            // Shards two of the four datasets. Only the first key divides keyed tables too.
+            .withNodeOptions(Map.of("shard-size", "1KiB", "shard-key", "*_0.id,*_1.bucket"))
             .withNodeOptions(nodeOptions)
             // Nine JVMs that each size their thread pools for the whole machine would thrash.
             .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-Xmx1g"));
