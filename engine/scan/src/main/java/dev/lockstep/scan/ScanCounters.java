@@ -71,13 +71,6 @@ public final class ScanCounters {
     add(Counter.PRUNED_FILES, tableFileCount - fileCount - previous.prunedFileCount);
   }
 
-  /** Counts all files of a table as pruned, unless other scans select some. */
-  public synchronized void addPrunedFiles(long tableId, long tableFileCount) {
-    if (filesByTableId.putIfAbsent(tableId, new TableFiles(List.of(), 0, tableFileCount)) == null) {
-      add(Counter.PRUNED_FILES, tableFileCount);
-    }
-  }
-
   public void add(Counter counter, long amount) {
     counts.addAndGet(counter.ordinal(), amount);
   }

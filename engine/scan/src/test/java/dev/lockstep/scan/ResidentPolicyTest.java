@@ -168,14 +168,16 @@ class ResidentPolicyTest extends ResidentTestBase {
     runDashboard(10, 40, 5);
     history.writeEntries(history.stageRows(List.<Object[]>of(createRow(2, nextId++, now)), 1));
     ScanRequest request = createPanel(5, ID);
+    counters = new ScanCounters();
     Multiset<List<Object>> expected = readFiles(request);
+    long expectedFileCount = counters.get(Counter.FILES);
     counters = new ScanCounters();
 
     assertThat(HashMultiset.create(readRows(resident.openScan(this, request)))).isEqualTo(expected);
     assertThat(counters.get(Counter.RESIDENT_SCANS)).isOne();
     assertThat(counters.get(Counter.FETCHED_BYTES)).isZero();
-    assertThat(counters.get(Counter.FILES)).isZero();
-    assertThat(counters.get(Counter.PRUNED_FILES)).isEqualTo(12);
+    assertThat(counters.get(Counter.FILES)).isPositive().isEqualTo(expectedFileCount);
+ assertThat(counters.get(Counter.PRUNED_FILES)).isPositive().isEqualTo(12 - expectedFileCount);
   }
 
   @Test

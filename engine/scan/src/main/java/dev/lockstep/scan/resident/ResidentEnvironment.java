@@ -1,5 +1,6 @@
 package dev.lockstep.scan.resident;
 
+import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
  */
 record ResidentEnvironment(
     ResidentLimits limits,
-    FileStore store,
+    FileStore store, IndexCache index,
     MonotonicClock clock,
     Supplier<ScanContext> contexts,
     Executor executor,

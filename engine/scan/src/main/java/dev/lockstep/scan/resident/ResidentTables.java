@@ -1,5 +1,7 @@
 package dev.lockstep.scan.resident;
 
+import dev.lockstep.scan.table.TableView;
+import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
@@ -72,7 +74,7 @@ public final class ResidentTables {
   public ResidentTables(
       ResidentLimits limits,
       LocalShards assignments,
-      FileStore store,
+      FileStore store, IndexCache index,
       MonotonicClock clock,
       Supplier<ScanContext> contexts,
       Executor executor,
@@ -80,9 +82,7 @@ public final class ResidentTables {
       BiFunction<ScanContext, ScanRequest, Scan> internalScanner) {
     this.environment =
         new ResidentEnvironment(
-            limits,
-            store,
-            clock,
+            limits, store, index, clock,
             contexts,
             executor,
             internalScanner,
@@ -294,7 +294,7 @@ public final class ResidentTables {
         isRestricted -> {
           // A tenant gets no counts of files, and a view's scan counts them itself.
           if (!isRestricted && request.entries() == null) {
-            countPrunedFiles(context, request.table());
+            countFiles(context, request);
           }
           environment.store().addCount(context, ScanCounters.Counter.SCANS, 1);
           environment.store().addCount(context, ScanCounters.Counter.RESIDENT_SCANS, 1);
@@ -304,10 +304,12 @@ public final class ResidentTables {
         });
   }
 
-  private void countPrunedFiles(ScanContext context, Table table) {
+  /** A statement reports the files that remain after pruning, however it gets their rows. */
+  private void countFiles(ScanContext context, ScanRequest request) {
+    Table table = request.table();
     TableResidency residency = tablesById.get(table.getId());
-    long fileCount = residency == null ? table.countFiles() : residency.countFiles(table);
-    context.getCounters().addPrunedFiles(table.getId(), fileCount);
+    TableView view = residency == null ? environment.index().openView(table) : residency.openView(table);
+    view.countSelectedFiles(context.getCounters(), request.filter());
   }
 
   public boolean isResident(TableName name) {

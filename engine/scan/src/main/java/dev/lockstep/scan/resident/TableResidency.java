@@ -1,5 +1,7 @@
 package dev.lockstep.scan.resident;
 
+import java.lang.ref.WeakReference;
+import dev.lockstep.scan.table.TableView;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -56,7 +58,7 @@ final class TableResidency {
 
   private static final int TICKS_PER_SWEEP = 5;
 
-  private record FileCount(NodeRef manifestRef, long count) {}
+  
 
   private final ResidentEnvironment environment;
   private final TableDemand demand;
@@ -65,7 +67,8 @@ final class TableResidency {
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
-  private volatile @Nullable FileCount lastFileCount;
+  /** Weak, because no budget accounts for the predicates of its deletes. */
+ private volatile WeakReference<@Nullable TableView> lastView = new WeakReference<>(null);
   private volatile TableShard assignedShard;
   private volatile long loadNanos;
   private volatile boolean isClosed;
@@ -93,14 +96,17 @@ final class TableResidency {
     return demand;
   }
 
-  /** Like {@link Table#countFiles}, which reads the backlog, but once for successive scans. */
-  long countFiles(Table table) {
-    FileCount known = lastFileCount;
-    if (known == null || !known.manifestRef.equals(table.getManifestRef())) {
-      known = new FileCount(table.getManifestRef(), table.countFiles());
-      lastFileCount = known;
+  /** Returns a view of {@code table} that shares the entries of the previous one. */
+  TableView openView(Table table) {
+    TableView previous = lastView.get();
+    TableView view = previous == null ? environment.index().openView(table) : previous.reuseFor(table);
+    if (view == null) {
+      view = environment.index().openView(table, requireNonNull(previous));
     }
-    return known.count;
+    if (previous == null || view.getPackSequence() > previous.getPackSequence()) {
+      lastView = new WeakReference<>(view);
+    }
+    return view;
   }
 
   @Nullable ResidentTable findResident() {

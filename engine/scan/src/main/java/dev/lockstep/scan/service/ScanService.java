@@ -109,8 +109,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     this.residentTables =
         new ResidentTables(
             residentLimits,
-            localShards,
-            store,
+            localShards, store, index,
             clock,
             this::createBackgroundContext,
             this::runInBackground,

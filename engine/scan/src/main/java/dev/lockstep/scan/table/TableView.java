@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.scan.ScanCounters;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
@@ -361,6 +362,14 @@ public final class TableView {
     for (FileEntry entry : entries) {
       entry.content().findFile().ifPresent(file -> getStore().releaseFile(table.getId(), file));
     }
+  }
+
+  /** Counts the files that a scan of {@code filter} selects, without reading them. It may block. */
+  public void countSelectedFiles(ScanCounters counters, Filter filter) {
+    CompiledFilter compiled = compileFilter(filter);
+    AtomicLong count = new AtomicLong();
+    visitEntries(compiled::mayMatch, entry -> count.addAndGet(entry.hasFile() && compiled.mayMatch(entry) ? 1 : 0));
+    counters.addFiles(table.getId(), countFiles(), filter, filters -> filters.size() == 1 ? count.get() : countMatchingFiles(filters));
   }
 
   /**
