@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -94,7 +95,8 @@ public final class Stager {
   private final Map<FileLocation, byte[]> packedFiles = new LinkedHashMap<>();
   private final Map<FileLocation, byte[]> retainedUploads = new HashMap<>();
   private final Map<FileLocation, ColumnHashes> lookupHashes = new ConcurrentHashMap<>();
-  private boolean finished;
+  private final Set<FileLocation> sampledFiles = ConcurrentHashMap.newKeySet();
+ private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
   public Stager(
@@ -266,6 +268,7 @@ public final class Stager {
               encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
     DataFile file = stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
+ sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
   }
@@ -472,6 +475,13 @@ public final class Stager {
    */
   public synchronized Map<FileLocation, byte[]> getPackedFiles() {
     return ImmutableMap.copyOf(packedFiles);
+  }
+
+  /** Samples the keys of a {@code file} that is being committed, unless its staging has. */
+  public void sampleFile(DataFile file, TableSchema schema, Supplier<WriteLayout> layout) {
+    if (!sampledFiles.contains(file.location()) && !file.location().isImported() && file.schemaId() == schema.id()) {
+      new KeySampler(schema, layout.get()).sampleFile(file);
+    }
   }
 
   /** Returns the values of one column for the files that have few of them. */

@@ -20,13 +20,6 @@ import org.jspecify.annotations.Nullable;
  * ordinary file, so its bounds tell every node whether it needs it. See journal/shards.md.
  */
 record WriteDivider(StagingOrder order, WriteLayout layout) {
-  /** Resident rows are packed, and have about half of a table's columns. */
-  private static final double RESIDENT_BYTES_PER_VALUE = 1.5;
-
-  private static final int SAMPLES_PER_SHARD = 1 << 14;
-  private static final int MAX_SAMPLES_PER_WRITE = 256;
-  private static final int MAX_SAMPLED_KEY_BYTES = 128;
-
   /** Below this, a file's metadata costs more than sending its rows to further shards. */
   private static final int MIN_SLICE_ROW_COUNT = 2_048;
 
@@ -38,7 +31,7 @@ record WriteDivider(StagingOrder order, WriteLayout layout) {
       return Stream.of(buffers);
     }
     int rowCount = buffers.getFirst().getRowCount();
-    sampleRows(buffers);
+    new KeySampler(order.schema(), layout).sampleRows(buffers, () -> order.listColumns(rowCount).stream().findFirst());
     long minRowCount =
         Math.clamp(layout.shardBytes() / SHARD_BYTES_PER_SLICE_ROW, 1, MIN_SLICE_ROW_COUNT);
     int shardCount = layout.splitPoints().size() + 1;
@@ -79,35 +72,5 @@ record WriteDivider(StagingOrder order, WriteLayout layout) {
   private @Nullable ColumnBuffer findKeys(List<ColumnBuffer> buffers, @Nullable ShardKey key) {
     Optional<Column> column = key == null ? Optional.empty() : key.findColumn(order.schema());
     return column.map(order.schema().columns()::indexOf).map(buffers::get).orElse(null);
-  }
-
-  private void sampleRows(List<ColumnBuffer> buffers) {
-    int rowCount = buffers.getFirst().getRowCount();
-    double byteCount = RESIDENT_BYTES_PER_VALUE * rowCount * buffers.size();
-    double sampleBytes =
-        Math.max(
-            (double) layout.shardBytes() / SAMPLES_PER_SHARD,
-            byteCount / Math.min(rowCount, MAX_SAMPLES_PER_WRITE));
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    int sampleCount = (int) (byteCount / sampleBytes + random.nextDouble());
-    if (sampleCount == 0) {
-      return;
-    }
-    ShardKey key =
-        layout.key() != null
-            ? layout.key()
-            : order.schema().findColumn(layout.keyName()).or(() -> order.listColumns(rowCount).stream().findFirst())
-                .flatMap(ShardKey::fromColumn)
-                .orElse(null);
-    ColumnBuffer keys = findKeys(buffers, key);
-    for (int index = 0; index < sampleCount; index++) {
-      Value value = keys == null ? null : keys.findRowValue(random.nextInt(rowCount));
-      layout
-          .sampleListener()
-          .accept(
-              value == null || value.getLength() > MAX_SAMPLED_KEY_BYTES
-                  ? new KeySample(null, null, Math.round(sampleBytes))
-                  : new KeySample(key, value, Math.round(sampleBytes)));
-    }
   }
 }

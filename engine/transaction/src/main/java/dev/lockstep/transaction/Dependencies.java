@@ -1,5 +1,9 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -54,6 +58,7 @@ record Dependencies(
     Stager stager = workspace.getStager();
     Map<FileLocation, byte[]> packedFiles = stager.getPackedFiles();
     config.uploadListener().accept(changeSet, stager.getRetainedUploads());
+ changeSet.listWrites().forEach(write -> sampleFiles(workspace, write));
     return committer.uploadAndSubmit(
         attempt,
         changeSet,
@@ -61,6 +66,16 @@ record Dependencies(
         new ExactConflictChecker(
             engine, resolver, packedFiles, stager.getLookupHashes(), config.scheduler()),
         recording);
+  }
+
+  private void sampleFiles(Workspace workspace, Change.WriteRows write) {
+    TableName name = write.target().name();
+    BoundTable table = workspace.findResolvedTable(name).orElse(null);
+    if (table != null && table.id() == write.target().tableId()) {
+      for (EntryContent content : write.contents()) {
+        content.findRows().ifPresent(file -> workspace.getStager().sampleFile(file, table.schema(), () -> config.writeLayouts().apply(name.dataset())));
+      }
+    }
   }
 
   /** See {@link TransactionManager#checkReplayRights}. */

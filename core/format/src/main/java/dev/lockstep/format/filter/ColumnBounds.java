@@ -27,7 +27,7 @@ public record ColumnBounds(
   public static final ColumnBounds ONLY_NULLS = new ColumnBounds(null, null, true, true);
 
   /** Long enough for every fixed-width type and for a UUID in text form. */
-  static final int MAX_VALUE_BYTES = 40;
+  public static final int MAX_VALUE_BYTES = 40;
 
   /** The most distinct values that are listed. */
   public static final int MAX_VALUE_COUNT = 16;

@@ -241,6 +241,11 @@ public final class Workspace {
     return resolveTable(name);
   }
 
+  /** Returns the result of {@link #resolveTable} if no definition has changed since. */
+  public Optional<BoundTable> findResolvedTable(TableName name) {
+    return Optional.ofNullable(resolvedTables.get(name));
+  }
+
   public BoundTable resolveTable(TableName name) {
     BoundTable table = resolvedTables.get(name);
     if (table == null) {
