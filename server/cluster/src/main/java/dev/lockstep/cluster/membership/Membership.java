@@ -105,7 +105,7 @@ public final class Membership implements AutoCloseable {
     this.links = new LinkKeeper(rpcClient::keepConnected);
     this.loadReporter = new LoadReporter(clock);
     this.shardReporter = new ShardReporter(self.name());
-    this.shardPlanner = new ShardPlanner(clock);
+    this.shardPlanner = new ShardPlanner(clock, shardReporter::getOptions);
     this.lastViewCheckNanos = clock.getNanos();
     this.lastRegistrationCheckNanos = clock.getNanos();
     this.subscriptions =

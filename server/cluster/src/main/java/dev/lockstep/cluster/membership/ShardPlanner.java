@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.cluster.membership.KeyStatistics.KeyDistribution;
@@ -73,10 +74,16 @@ final class ShardPlanner {
   record Plan(ShardLayout layout, Map<Member, Double> memberLoads) {}
 
   private final MonotonicClock clock;
-  private final LoadEstimator nodeLoads;
+  private final Supplier<ShardOptions> options;
+ private final LoadEstimator nodeLoads;
   private final Map<String, State> states = new HashMap<>();
 
   ShardPlanner(MonotonicClock clock) {
+    this(clock, () -> ShardOptions.NONE);
+  }
+
+  ShardPlanner(MonotonicClock clock, Supplier<ShardOptions> options) {
+    this.options = options;
     this.clock = clock;
     this.nodeLoads = new LoadEstimator(clock);
   }
@@ -214,6 +221,11 @@ final class ShardPlanner {
       return new Plan(new ShardLayout(mayDivide ? typicalBytes : 0, planned), memberLoads);
     }
 
+    /** A dataset with a configured key is divided even if others take most of the memory. */
+    private double getTargetBytes(String dataset) {
+      return options.get().findKeyName(dataset).isEmpty() ? targetBytes : (double) typicalBytes;
+    }
+
     private double getBytes(String dataset) {
       return bytesByDataset.getOrDefault(dataset, 0.0);
     }
@@ -252,7 +264,7 @@ final class ShardPlanner {
             old.key().equals(key) ? chooseRanges(dataset, old) : List.of(KeyRange.ALL);
         return Optional.of(changeShards(dataset, updateClaim(state, old), ranges));
       }
-      if (key == null || getBytes(dataset) <= targetBytes || placement.getMaxShardCount() == 1) {
+      if (key == null || getBytes(dataset) <= getTargetBytes(dataset) || placement.getMaxShardCount() == 1) {
         return Optional.empty();
       }
       Shard whole = removeLostOwners(new Shard(KeyRange.ALL, previous.getActiveOwners(dataset)));
@@ -306,7 +318,7 @@ final class ShardPlanner {
     private List<KeyRange> chooseRanges(String dataset, DatasetShards shards) {
       State state = getState(dataset);
       List<KeyRange> ranges = Lists.transform(shards.shards(), Shard::range);
-      double neededCount = state.keys.estimateDividedBytes(nowNanos, shards.key()) / targetBytes;
+      double neededCount = state.keys.estimateDividedBytes(nowNanos, shards.key()) / getTargetBytes(dataset);
       int maxCount = Math.min(MAX_SHARD_COUNT, placement.getMaxShardCount());
       int count = Math.clamp((long) Math.ceil(neededCount), 1, maxCount);
       if (ranges.size() <= Math.min(maxCount, Math.max(1, 2 * neededCount))) {
