@@ -57,7 +57,7 @@ record KeySampler(TableSchema schema, WriteLayout layout) {
     if (ShardKey.fromColumn(column).orElseThrow().kind() != ShardKey.Kind.INTEGER
         || bounds.min().equals(bounds.max())) {
       // A long bound may have been truncated within a character.
- return bounds.min().getLength() < ColumnBounds.MAX_VALUE_BYTES ? bounds.min() : null;
+      return bounds.min().getLength() < ColumnBounds.MAX_VALUE_BYTES ? bounds.min() : null;
     }
     return Value.ofLong(random.nextLong(bounds.min().toLong(), bounds.max().toLong()));
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.staging;
 
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -41,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -96,7 +96,7 @@ public final class Stager {
   private final Map<FileLocation, byte[]> retainedUploads = new HashMap<>();
   private final Map<FileLocation, ColumnHashes> lookupHashes = new ConcurrentHashMap<>();
   private final Set<FileLocation> sampledFiles = ConcurrentHashMap.newKeySet();
- private boolean finished;
+  private boolean finished;
 
   /** Creates the stager that writes the attempt's data pack. */
   public Stager(
@@ -268,7 +268,7 @@ public final class Stager {
               encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
     DataFile file = stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
- sampledFiles.add(file.location());
+    sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
   }
@@ -479,7 +479,9 @@ public final class Stager {
 
   /** Samples the keys of a {@code file} that is being committed, unless its staging has. */
   public void sampleFile(DataFile file, TableSchema schema, Supplier<WriteLayout> layout) {
-    if (!sampledFiles.contains(file.location()) && !file.location().isImported() && file.schemaId() == schema.id()) {
+    if (!sampledFiles.contains(file.location())
+        && !file.location().isImported()
+        && file.schemaId() == schema.id()) {
       new KeySampler(schema, layout.get()).sampleFile(file);
     }
   }

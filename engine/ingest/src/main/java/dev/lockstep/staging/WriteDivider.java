@@ -3,14 +3,12 @@ package dev.lockstep.staging;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.shard.KeySample;
 import dev.lockstep.format.shard.ShardKey;
 import dev.lockstep.format.shard.WriteLayout;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,8 @@ record WriteDivider(StagingOrder order, WriteLayout layout) {
       return Stream.of(buffers);
     }
     int rowCount = buffers.getFirst().getRowCount();
-    new KeySampler(order.schema(), layout).sampleRows(buffers, () -> order.listColumns(rowCount).stream().findFirst());
+    new KeySampler(order.schema(), layout)
+        .sampleRows(buffers, () -> order.listColumns(rowCount).stream().findFirst());
     long minRowCount =
         Math.clamp(layout.shardBytes() / SHARD_BYTES_PER_SLICE_ROW, 1, MIN_SLICE_ROW_COUNT);
     int shardCount = layout.splitPoints().size() + 1;

@@ -177,7 +177,7 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(counters.get(Counter.RESIDENT_SCANS)).isOne();
     assertThat(counters.get(Counter.FETCHED_BYTES)).isZero();
     assertThat(counters.get(Counter.FILES)).isPositive().isEqualTo(expectedFileCount);
- assertThat(counters.get(Counter.PRUNED_FILES)).isPositive().isEqualTo(12 - expectedFileCount);
+    assertThat(counters.get(Counter.PRUNED_FILES)).isPositive().isEqualTo(12 - expectedFileCount);
   }
 
   @Test

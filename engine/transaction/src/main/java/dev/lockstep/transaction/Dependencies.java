@@ -1,9 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.transaction.workspace.BoundTable;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.change.Change;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
@@ -14,14 +10,18 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.conflict.ExactConflictChecker;
+import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
@@ -58,7 +58,7 @@ record Dependencies(
     Stager stager = workspace.getStager();
     Map<FileLocation, byte[]> packedFiles = stager.getPackedFiles();
     config.uploadListener().accept(changeSet, stager.getRetainedUploads());
- changeSet.listWrites().forEach(write -> sampleFiles(workspace, write));
+    changeSet.listWrites().forEach(write -> sampleFiles(workspace, write));
     return committer.uploadAndSubmit(
         attempt,
         changeSet,
@@ -73,7 +73,16 @@ record Dependencies(
     BoundTable table = workspace.findResolvedTable(name).orElse(null);
     if (table != null && table.id() == write.target().tableId()) {
       for (EntryContent content : write.contents()) {
-        content.findRows().ifPresent(file -> workspace.getStager().sampleFile(file, table.schema(), () -> config.writeLayouts().apply(name.dataset())));
+        content
+            .findRows()
+            .ifPresent(
+                file ->
+                    workspace
+                        .getStager()
+                        .sampleFile(
+                            file,
+                            table.schema(),
+                            () -> config.writeLayouts().apply(name.dataset())));
       }
     }
   }

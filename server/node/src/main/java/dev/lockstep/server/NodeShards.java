@@ -68,7 +68,7 @@ final class NodeShards {
         membership.getView().getShardsByDataset().get(Identifiers.normalize(dataset));
     return new WriteLayout(
         shards == null ? null : shards.key(),
- reporter.getOptions().findKeyName(Identifiers.normalize(dataset)),
+        reporter.getOptions().findKeyName(Identifiers.normalize(dataset)),
         shards == null ? List.of() : shards.listSplitPoints(),
         reporter.getOptions().shardBytes() == 0 ? 0 : membership.getView().getShardBytes(),
         sample -> reporter.recordSample(dataset, sample));

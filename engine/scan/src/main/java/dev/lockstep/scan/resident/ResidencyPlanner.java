@@ -185,7 +185,7 @@ final class ResidencyPlanner {
     if (rowCount <= Math.min(MAX_SMALL_TABLE_ROWS, capacityRows / SMALL_TABLE_DIVISOR)) {
       return OptionalLong.of(ResidentRows.NO_FLOOR);
     }
-    if (timeId == 0 || schema.hasLatestBy()) {
+    if (!RowLayout.allowsFloor(schema, timeId)) {
       return rowCount <= maxRowCount
           ? OptionalLong.of(ResidentRows.NO_FLOOR)
           : OptionalLong.empty();

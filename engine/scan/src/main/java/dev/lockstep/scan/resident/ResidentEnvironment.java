@@ -1,11 +1,11 @@
 package dev.lockstep.scan.resident;
 
-import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.FileStore;
+import dev.lockstep.scan.table.IndexCache;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  */
 record ResidentEnvironment(
     ResidentLimits limits,
-    FileStore store, IndexCache index,
+    FileStore store,
+    IndexCache index,
     MonotonicClock clock,
     Supplier<ScanContext> contexts,
     Executor executor,

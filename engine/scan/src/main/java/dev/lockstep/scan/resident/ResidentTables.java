@@ -1,7 +1,5 @@
 package dev.lockstep.scan.resident;
 
-import dev.lockstep.scan.table.TableView;
-import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
@@ -18,7 +16,9 @@ import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.service.LookupColumns;
+import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
+import dev.lockstep.scan.table.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,7 +74,8 @@ public final class ResidentTables {
   public ResidentTables(
       ResidentLimits limits,
       LocalShards assignments,
-      FileStore store, IndexCache index,
+      FileStore store,
+      IndexCache index,
       MonotonicClock clock,
       Supplier<ScanContext> contexts,
       Executor executor,
@@ -82,7 +83,10 @@ public final class ResidentTables {
       BiFunction<ScanContext, ScanRequest, Scan> internalScanner) {
     this.environment =
         new ResidentEnvironment(
-            limits, store, index, clock,
+            limits,
+            store,
+            index,
+            clock,
             contexts,
             executor,
             internalScanner,
@@ -308,7 +312,8 @@ public final class ResidentTables {
   private void countFiles(ScanContext context, ScanRequest request) {
     Table table = request.table();
     TableResidency residency = tablesById.get(table.getId());
-    TableView view = residency == null ? environment.index().openView(table) : residency.openView(table);
+    TableView view =
+        residency == null ? environment.index().openView(table) : residency.openView(table);
     view.countSelectedFiles(context.getCounters(), request.filter());
   }
 

@@ -134,9 +134,17 @@ final class RowLayout {
     return lookupColumn == NONE || Ints.contains(primaryKey, lookupColumn);
   }
 
-  /** A {@code LATEST BY} row is compared with its predecessor, however old that is. */
   boolean allowsFloor() {
-    return timeColumn != NONE && !schema.hasLatestBy();
+    return allowsFloor(schema, getColumnId(timeColumn));
+  }
+
+  /**
+   * A {@code LATEST BY} row is compared with its predecessor, however old that is. Only a floor on
+   * that column shows that a missing predecessor would lose.
+   */
+  static boolean allowsFloor(TableSchema schema, int timeColumnId) {
+    return timeColumnId != 0
+        && (!schema.hasLatestBy() || schema.properties().latestByColumnId() == timeColumnId);
   }
 
   /** Returns whether {@code other} differs at most in its further columns. */

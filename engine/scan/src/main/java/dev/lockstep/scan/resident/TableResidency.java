@@ -1,13 +1,10 @@
 package dev.lockstep.scan.resident;
 
-import java.lang.ref.WeakReference;
-import dev.lockstep.scan.table.TableView;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
-import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.Table;
@@ -16,6 +13,8 @@ import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.table.TableView;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -58,8 +57,6 @@ final class TableResidency {
 
   private static final int TICKS_PER_SWEEP = 5;
 
-  
-
   private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
@@ -67,8 +64,10 @@ final class TableResidency {
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
+
   /** Weak, because no budget accounts for the predicates of its deletes. */
- private volatile WeakReference<@Nullable TableView> lastView = new WeakReference<>(null);
+  private volatile WeakReference<@Nullable TableView> lastView = new WeakReference<>(null);
+
   private volatile TableShard assignedShard;
   private volatile long loadNanos;
   private volatile boolean isClosed;
@@ -99,7 +98,8 @@ final class TableResidency {
   /** Returns a view of {@code table} that shares the entries of the previous one. */
   TableView openView(Table table) {
     TableView previous = lastView.get();
-    TableView view = previous == null ? environment.index().openView(table) : previous.reuseFor(table);
+    TableView view =
+        previous == null ? environment.index().openView(table) : previous.reuseFor(table);
     if (view == null) {
       view = environment.index().openView(table, requireNonNull(previous));
     }

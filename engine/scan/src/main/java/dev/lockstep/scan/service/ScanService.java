@@ -109,7 +109,9 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     this.residentTables =
         new ResidentTables(
             residentLimits,
-            localShards, store, index,
+            localShards,
+            store,
+            index,
             clock,
             this::createBackgroundContext,
             this::runInBackground,

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.scan.ScanCounters;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
@@ -9,6 +8,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
@@ -368,8 +368,14 @@ public final class TableView {
   public void countSelectedFiles(ScanCounters counters, Filter filter) {
     CompiledFilter compiled = compileFilter(filter);
     AtomicLong count = new AtomicLong();
-    visitEntries(compiled::mayMatch, entry -> count.addAndGet(entry.hasFile() && compiled.mayMatch(entry) ? 1 : 0));
-    counters.addFiles(table.getId(), countFiles(), filter, filters -> filters.size() == 1 ? count.get() : countMatchingFiles(filters));
+    visitEntries(
+        compiled::mayMatch,
+        entry -> count.addAndGet(entry.hasFile() && compiled.mayMatch(entry) ? 1 : 0));
+    counters.addFiles(
+        table.getId(),
+        countFiles(),
+        filter,
+        filters -> filters.size() == 1 ? count.get() : countMatchingFiles(filters));
   }
 
   /**

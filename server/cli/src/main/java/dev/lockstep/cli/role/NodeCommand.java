@@ -184,8 +184,9 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--shard-key",
       split = ",",
- paramLabel = "DATASET.COLUMN",
- description = "The column that divides a dataset, whose name may contain *. Give all nodes the same. Default: the column that most queries fix.")
+      paramLabel = "DATASET.COLUMN",
+      description =
+          "The column that divides a dataset, whose name may contain *. Give all nodes the same. Default: the column that most queries fix.")
   private List<String> shardKeys = List.of();
 
   @Option(

@@ -1,17 +1,18 @@
 package dev.lockstep.cluster.membership;
 
-import dev.lockstep.format.schema.Identifiers;
-import java.util.regex.Pattern;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.lockstep.common.MachineMemory;
+import dev.lockstep.format.schema.Identifiers;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * A node's settings for shards.
  *
  * @param shardBytes the resident memory of one shard; with 0, it owns none and samples no writes
- * @param keys entries {@code DATASET.COLUMN}, in which {@code *} matches any part of a dataset name. Other datasets follow their queries.
+ * @param keys entries {@code DATASET.COLUMN}, in which {@code *} matches any part of a dataset
+ *     name. Other datasets follow their queries.
  */
 public record ShardOptions(long shardBytes, List<String> keys) {
   public static final ShardOptions NONE = new ShardOptions(0, List.of());
@@ -24,7 +25,8 @@ public record ShardOptions(long shardBytes, List<String> keys) {
     checkArgument(shardBytes >= 0, "shard-size=%s is negative", shardBytes);
     keys = keys.stream().map(Identifiers::normalize).toList();
     for (String key : keys) {
-      checkArgument(key.matches("[^.]+\\..+"), "shard-key=%s is not of the form DATASET.COLUMN", key);
+      checkArgument(
+          key.matches("[^.]+\\..+"), "shard-key=%s is not of the form DATASET.COLUMN", key);
     }
   }
 

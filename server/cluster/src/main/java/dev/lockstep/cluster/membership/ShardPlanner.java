@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.cluster.membership.KeyStatistics.KeyDistribution;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ final class ShardPlanner {
 
   private final MonotonicClock clock;
   private final Supplier<ShardOptions> options;
- private final LoadEstimator nodeLoads;
+  private final LoadEstimator nodeLoads;
   private final Map<String, State> states = new HashMap<>();
 
   ShardPlanner(MonotonicClock clock) {
@@ -264,7 +264,9 @@ final class ShardPlanner {
             old.key().equals(key) ? chooseRanges(dataset, old) : List.of(KeyRange.ALL);
         return Optional.of(changeShards(dataset, updateClaim(state, old), ranges));
       }
-      if (key == null || getBytes(dataset) <= getTargetBytes(dataset) || placement.getMaxShardCount() == 1) {
+      if (key == null
+          || getBytes(dataset) <= getTargetBytes(dataset)
+          || placement.getMaxShardCount() == 1) {
         return Optional.empty();
       }
       Shard whole = removeLostOwners(new Shard(KeyRange.ALL, previous.getActiveOwners(dataset)));
@@ -318,7 +320,8 @@ final class ShardPlanner {
     private List<KeyRange> chooseRanges(String dataset, DatasetShards shards) {
       State state = getState(dataset);
       List<KeyRange> ranges = Lists.transform(shards.shards(), Shard::range);
-      double neededCount = state.keys.estimateDividedBytes(nowNanos, shards.key()) / getTargetBytes(dataset);
+      double neededCount =
+          state.keys.estimateDividedBytes(nowNanos, shards.key()) / getTargetBytes(dataset);
       int maxCount = Math.min(MAX_SHARD_COUNT, placement.getMaxShardCount());
       int count = Math.clamp((long) Math.ceil(neededCount), 1, maxCount);
       if (ranges.size() <= Math.min(maxCount, Math.max(1, 2 * neededCount))) {

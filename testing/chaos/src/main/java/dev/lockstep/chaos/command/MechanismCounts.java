@@ -17,7 +17,13 @@ import java.util.Objects;
  */
 final class MechanismCounts {
   private static final List<String> COUNTER_NAMES =
-      List.of("deletion_vectors", "resident_scans", "fragments", "shard_scans", "shard_loads", "shard_fragments");
+      List.of(
+          "deletion_vectors",
+          "resident_scans",
+          "fragments",
+          "shard_scans",
+          "shard_loads",
+          "shard_fragments");
 
   private final ClusterAdmin admin;
   private final Table<URI, String, Long> lastValues = HashBasedTable.create();

@@ -15,9 +15,9 @@ public enum Counter {
   DELETION_VECTORS,
   PAGE_SELECTIONS,
   RESIDENT_SCANS,
- SHARD_SCANS,
- SHARD_LOADS,
- SHARD_FRAGMENTS,
+  SHARD_SCANS,
+  SHARD_LOADS,
+  SHARD_FRAGMENTS,
   FRAGMENTS,
   /** Results that were compared and equal. */
   EQUAL_RESULTS,
