@@ -68,7 +68,7 @@ class RandomResidentTest extends ResidentTestBase {
     "7, KEYED_WITHOUT_TENANT, true, 250000",
     "8, LATEST_BY, false, 100000000",
     "9, LATEST_BY, true, 10000000",
-    "12, LATEST_BY, false, 400000",
+    "12, LATEST_BY, false, 1000000",
     "10, WITH_VIEW, false, 1000000",
     "11, WITH_VIEW, true, 200000"
   })

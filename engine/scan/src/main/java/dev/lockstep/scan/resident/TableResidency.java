@@ -66,7 +66,7 @@ final class TableResidency {
   private final AtomicReference<@Nullable Snapshot> unreadSnapshot = new AtomicReference<>();
 
   /** Weak, because no budget accounts for the predicates of its deletes. */
-  private volatile WeakReference<@Nullable TableView> lastView = new WeakReference<>(null);
+  private volatile @Nullable WeakReference<TableView> lastView;
 
   private volatile TableShard assignedShard;
   private volatile long loadNanos;
@@ -97,7 +97,8 @@ final class TableResidency {
 
   /** Returns a view of {@code table} that shares the entries of the previous one. */
   TableView openView(Table table) {
-    TableView previous = lastView.get();
+    WeakReference<TableView> reference = lastView;
+    TableView previous = reference == null ? null : reference.get();
     TableView view =
         previous == null ? environment.index().openView(table) : previous.reuseFor(table);
     if (view == null) {
