@@ -86,6 +86,16 @@ public final class TimeSlices {
   }
 
   /**
+   * Lets any woken thread preempt the calling platform thread, whose share of the CPU stays. For
+   * threads that compute for long, and that no request waits for.
+   */
+  public static void requestLongSlice() {
+    if (hasSpareCores()) {
+      setAttributes(CURRENT_THREAD_ID, SCHED_FLAG_RESET_ON_FORK, LONG_SLICE_NANOS, /* nicenessIncrement= */ 0);
+    }
+  }
+
+  /**
    * Lets other threads preempt C2, if there are no spare cores. It cannot be undone. See
    * journal/one-core-machines.md.
    */

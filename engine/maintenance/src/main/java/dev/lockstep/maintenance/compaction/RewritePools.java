@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.common.Futures;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -60,7 +61,12 @@ final class RewritePools {
         threadCount,
         pool -> {
           ForkJoinWorkerThread thread =
-              ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+new ForkJoinWorkerThread(pool) {
+                @Override
+                protected void onStart() {
+                  TimeSlices.requestLongSlice();
+                }
+              };
           thread.setName(namePrefix + thread.threadId());
           return thread;
         },
