@@ -1,5 +1,6 @@
 package dev.lockstep.scan.resident;
 
+import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
@@ -40,6 +41,9 @@ final class ResidencyPlanner {
 
   /** A column that fewer of the covered scans read is left to the files. */
   private static final int MAX_SCANS_PER_COLUMN_USE = 32;
+
+  /** A lookup of older rows adds at most this many columns. */
+  private static final int MAX_HISTORY_COLUMN_COUNT = 3;
 
   private static final int TYPICAL_ROW_BYTES = 32;
 
@@ -229,6 +233,21 @@ final class ResidencyPlanner {
     Set<Integer> chosen = new HashSet<>(ids.elementSet());
     chosen.removeIf(
         id -> !limits.isEager() && ids.count(id) * MAX_SCANS_PER_COLUMN_USE < covered.size());
+    // A lookup that reaches below the floor would otherwise decode all files of recent rows.
+    Multiset<Set<Integer>> missingIds = HashMultiset.create();
+    for (ScanSample sample : samples) {
+      if (sample.lookupColumnId() != 0 && sample.getRequiredFloor(timeId) < floor) {
+        missingIds.add(
+            sample.columnIds().stream().boxed().filter(id -> !chosen.contains(id)).collect(toSet()));
+      }
+    }
+    missingIds.forEachEntry(
+        (missing, scanCount) -> {
+          if (missing.size() <= MAX_HISTORY_COLUMN_COUNT
+              && scanCount * MAX_SCANS_PER_COLUMN_USE >= samples.size()) {
+            chosen.addAll(missing);
+          }
+        });
     return chosen;
   }
 

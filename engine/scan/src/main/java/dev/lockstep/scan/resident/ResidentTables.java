@@ -198,7 +198,26 @@ public final class ResidentTables {
     if (scan == null && environment.limits().isEager()) {
       scan = tryOpenResidentRows(context, request, residency);
     }
-    return scan == null ? fileScanner.apply(context, request) : scan;
+    return scan == null ? openFiles(context, request, residency) : scan;
+  }
+
+  /**
+   * The late rows of a commit make its files match any range of times, and a lookup would decode
+   * all of their rows. So it reads those commits from the resident table.
+   */
+  private Scan openFiles(ScanContext context, ScanRequest request, TableResidency residency) {
+    LiveRowScan files = fileScanner.apply(context, request);
+    ResidentTable resident = findTableWithColumns(residency, request);
+    if (resident == null
+        || resident.getRows().getFirstWholeVersion() == Runs.LIVE
+        || request.orderHint() != null
+        || LookupColumns.findLookup(request.filter()).isEmpty()) {
+      return files;
+    }
+    List<Scan> replacements = new ArrayList<>(1);
+    LiveRowScan rest =
+        files.omitFiles(commits -> replaceFiles(context, request, residency, commits, replacements::add));
+    return replacements.isEmpty() ? rest : new UnionScan(replacements.getFirst(), rest);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -282,7 +301,7 @@ public final class ResidentTables {
     ScanRequest recent = request.withAddedFilter(layout.selectTimesFrom(floor));
     return new UnionScan(
         createScan(context, rows, recent, range.withFilter(layout, recent.filter())),
-        fileScanner.apply(context, request.withAddedFilter(layout.selectTimesBelow(floor))));
+        openFiles(context, request.withAddedFilter(layout.selectTimesBelow(floor)), residency));
   }
 
   private Scan createScan(

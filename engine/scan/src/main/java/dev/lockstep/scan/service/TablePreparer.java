@@ -38,6 +38,7 @@ final class TablePreparer {
 
   private static final int SMALL_TABLE_DIVISOR = 8;
   private static final int TYPICAL_VALUE_BYTES = 4;
+  private static final int MIN_UNDECODED_ROW_COUNT = 8_192;
   private static final int MAX_PREPARED_SHARD_FILES = 256;
 
   /** In a larger keyed table, comparing each commit with all segments costs more than it saves. */
@@ -206,7 +207,7 @@ final class TablePreparer {
         Iterables.filter(files, file -> keys.mayMatch(file.getFile().bounds()))) {
       // A shard has received the rows before, and reads them again only for a view.
       boolean isRead =
-          shard.isWhole() ? !isColdHistory(file.getFile()) : watch.lacksUsedPartial(file.getFile());
+          shard.isWhole() ? !isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile()) : watch.lacksUsedPartial(file.getFile());
       if (!isRead) {
         // A small file has no separate footer.
         if (shard.isWhole() || file.getFile().location().tail() != null) {
@@ -250,6 +251,11 @@ final class TablePreparer {
                 var _ = segment.touchColumns(groupColumns);
               });
         });
+  }
+
+  /** Few scans read such a file, and its columns would cost the collector more than their scans. */
+  private boolean isLeftToResidentRows(DataFile file) {
+    return file.rowCount() >= MIN_UNDECODED_ROW_COUNT && watch.isResident();
   }
 
   /** Each tier rewrites all rows, whose columns would only displace those that scans have read. */

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
@@ -58,6 +59,7 @@ final class TableWatch {
 
   private final MonotonicClock clock;
   private final LocalShards localShards;
+  private final ResidentTables residentTables;
   private final WatchedPredicates predicates;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
@@ -69,7 +71,8 @@ final class TableWatch {
   private volatile Prepared prepared;
 
   TableWatch(
-      MonotonicClock clock, LocalShards localShards, WatchedPredicates predicates, TableView view) {
+      MonotonicClock clock, LocalShards localShards, ResidentTables residentTables, WatchedPredicates predicates, TableView view) {
+ this.residentTables = residentTables;
     this.localShards = localShards;
     this.predicates = predicates;
     this.clock = clock;
@@ -87,6 +90,10 @@ final class TableWatch {
   TableShard findShard() {
     return localShards.findShard(latest.getTable());
   }
+
+  boolean isResident() {
+ return residentTables.isResident(latest.getTable().getName());
+ }
 
   boolean isIdle() {
     return clock.hasElapsed(lastUseNanos, MAX_IDLE_TIME);

@@ -259,6 +259,31 @@ public final class LiveRowScan implements Scan {
         new RollupSplit(groups, rows, coverage.partials.size(), coverage.rawFiles.size()));
   }
 
+  /**
+   * Returns this scan, which has not started, without the files that {@code replacer} selects among
+   * those of uncompacted commits, and that the caller reads in another way.
+   */
+  public LiveRowScan omitFiles(UnaryOperator<List<FileEntry>> replacer) {
+    List<ScanEntry> files = new ArrayList<>();
+    view.visitEntries(
+        root,
+        queue.getFilter()::mayMatch,
+        entry -> {
+          if (!entry.getEntry().isDelete() && queue.getFilter().mayMatch(entry)) {
+            files.add(entry);
+          }
+        });
+    Set<Long> replacedIds = new HashSet<>();
+    replacer
+        .apply(files.stream().map(ScanEntry::getEntry).filter(FileEntry::isBacklog).toList())
+        .forEach(entry -> replacedIds.add(entry.id()));
+    if (!files.removeIf(file -> replacedIds.contains(file.getEntry().id()))) {
+      return this;
+    }
+    files.sort(Comparator.comparingLong(file -> file.getEntry().sequence()));
+    return new LiveRowScan(context, view, request, new IndexNode(List.of(), files), uncountedFilter);
+  }
+
   @Override
   public long estimateFileRowCount() {
     return estimateRowCount();

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.scan.cache.CacheBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -25,13 +26,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decodes the segments of one scan ahead of its readers. Thread-safe.
  *
- * <p>In a table that is larger than the memory cache, a lookup decodes and caches only the slice of
+ * <p>In a table that does not fit in the memory cache, a lookup decodes and caches only the slice of
  * a row group from its first to its last match. With a page index, it also fetches only the pages
  * of those rows. See journal/cold-scans.md and journal/page-indexes.md.
  */
 final class SegmentPreparer {
   /** Smaller chunks cost less than their page index and then their pages. */
   private static final int MIN_INDEXED_RANGE_BYTES = 256 << 10;
+
+  /** A table within this fraction of the memory cache is always decoded in whole row groups. */
+  private static final int SMALL_TABLE_DIVISOR = 64;
 
   private final ScanContext context;
   private final FileStore store;
@@ -67,7 +71,7 @@ final class SegmentPreparer {
     this.deletions = deletions;
     this.outputColumns = outputColumns;
     this.budget = view.getStore().getReadAheadBudget();
-    this.lookup = view.getRowCount() > capacityBytes / Long.BYTES ? filter.findLookup() : null;
+    this.lookup = exceedsCache(view) ? filter.findLookup() : null;
     this.cacheableBytes = new AtomicLong((long) (share * capacityBytes / 2));
     this.estimatedBytes =
         Suppliers.memoize(
@@ -76,6 +80,14 @@ final class SegmentPreparer {
                     ? Math.round(estimateRowCount(view, filter) / share)
                         * Math.max(1, outputColumns.size())
                     : 0);
+  }
+
+  /** Many tables that would each fit do not fit together, so only the unused memory counts. */
+  private static boolean exceedsCache(TableView view) {
+    CacheBudget memory = view.getStore().getMemoryBudget();
+    long byteCount = view.getRowCount() * Long.BYTES;
+    return byteCount > memory.getCapacityBytes() / SMALL_TABLE_DIVISOR
+        && byteCount > memory.getCapacityBytes() - memory.getUsedBytes();
   }
 
   private static long estimateRowCount(TableView view, CompiledFilter filter) {
