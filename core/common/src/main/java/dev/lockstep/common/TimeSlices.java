@@ -91,7 +91,11 @@ public final class TimeSlices {
    */
   public static void requestLongSlice() {
     if (hasSpareCores()) {
-      setAttributes(CURRENT_THREAD_ID, SCHED_FLAG_RESET_ON_FORK, LONG_SLICE_NANOS, /* nicenessIncrement= */ 0);
+      setAttributes(
+          CURRENT_THREAD_ID,
+          SCHED_FLAG_RESET_ON_FORK,
+          LONG_SLICE_NANOS,
+          /* nicenessIncrement= */ 0);
     }
   }
 

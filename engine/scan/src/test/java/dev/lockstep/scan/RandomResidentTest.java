@@ -54,6 +54,9 @@ class RandomResidentTest extends ResidentTestBase {
   private Random random;
   private long now = START_TIME;
 
+  /** The files that resident rows replaced in scans without a view. */
+  private long replacedRawFileCount;
+
   /** Null unless the table is sharded. */
   private volatile ShardAssignment assignment;
 
@@ -77,6 +80,7 @@ class RandomResidentTest extends ResidentTestBase {
 
     assertThat(getTotal(Counter.RESIDENT_SCANS)).isGreaterThan(STEP_COUNT / 2);
     assertThat(getTotal(Counter.REPLACED_FILES) > STEP_COUNT).isEqualTo(shape == Shape.WITH_VIEW);
+    assertThat(replacedRawFileCount > 0).isEqualTo(shape == Shape.WITH_VIEW);
   }
 
   /** The node's keys grow, shrink and move, also under paused scans. */
@@ -137,7 +141,9 @@ class RandomResidentTest extends ResidentTestBase {
       if (random.nextInt(3) == 0) {
         resident.followDataset(history.getSnapshot(), TableHistory.NAME.dataset());
       }
+      replacedRawFileCount -= getTotal(Counter.REPLACED_FILES);
       checkScan(createRandomRequest(versions.getLast()));
+      replacedRawFileCount += getTotal(Counter.REPLACED_FILES);
       checkScan(
           createRandomRequest(versions.get(Math.max(0, versions.size() - random.nextInt(1, 20)))));
       if (shape == Shape.WITH_VIEW) {

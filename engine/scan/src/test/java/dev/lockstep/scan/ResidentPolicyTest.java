@@ -86,6 +86,17 @@ class ResidentPolicyTest extends ResidentTestBase {
   }
 
   @Test
+  void addsTheColumnsOfFrequentLookupsOfOlderRows() {
+    for (int round = 0; round < 30; round++) {
+      runDashboard(2, 40, 5);
+      checkScan(createPanel(2_000, ID, AMOUNT));
+      awaitBackgroundWork(resident);
+    }
+
+    assertThat(checkScan(createPanel(2_000, ID, AMOUNT))).isTrue();
+  }
+
+  @Test
   void ignoresCompaction() {
     runDashboard(10, 40, 5);
     List<FileEntry> inputs = history.getTable().listEntries(Filter.all());

@@ -36,6 +36,7 @@ public final class FileStore {
   /** A larger packed file reaches the disk only when it is fetched again. */
   private static final int MAX_EAGERLY_WRITTEN_BYTES = 128 << 10;
 
+  private static final double FULL_DISK_FRACTION = 0.9;
   private static final int MAX_REMEMBERED_FILE_COUNT = 16_384;
 
   private final CacheBudget memory;
@@ -47,6 +48,9 @@ public final class FileStore {
   private final ReadAheadBudget readAheadBudget = new ReadAheadBudget();
   private final ScanCounters totals = new ScanCounters();
   private final Cache<FileLocation, Boolean> fetchedPackedFiles =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_FILE_COUNT).build();
+
+  private final Cache<String, Boolean> fetchedRanges =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_FILE_COUNT).build();
 
   /** Tables and schemas can import one object with different columns and types. */
@@ -169,7 +173,9 @@ public final class FileStore {
     if (range.isWholeFile()) {
       smallFiles.addFile(range.location(), content);
     }
-    if (mode.writesToDisk() && isAdmittedToDisk(range)) {
+    if (mode.writesToDisk()
+        && isAdmittedToDisk(range)
+        && (mode.readsFromDisk() || isWorthEvicting(range))) {
       disk.write(
           range.computeCacheName(),
           content,
@@ -187,6 +193,15 @@ public final class FileStore {
         || location.length() <= MAX_EAGERLY_WRITTEN_BYTES
         || !smallFiles.containsFile(location)
         || fetchedPackedFiles.asMap().putIfAbsent(location, true) != null;
+  }
+
+  /**
+   * A full cache takes a range that its scan already holds only at the second fetch. Writing and
+   * deleting a file cost more CPU time than a GET.
+   */
+  private boolean isWorthEvicting(FileRange range) {
+    return disk.getBudget().getUsedBytes() < FULL_DISK_FRACTION * getDiskCapacityBytes()
+        || fetchedRanges.asMap().putIfAbsent(range.computeCacheName(), true) != null;
   }
 
   public boolean containsWholeFile(FileLocation location) {

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.resident;
 
 import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
@@ -238,7 +239,10 @@ final class ResidencyPlanner {
     for (ScanSample sample : samples) {
       if (sample.lookupColumnId() != 0 && sample.getRequiredFloor(timeId) < floor) {
         missingIds.add(
-            sample.columnIds().stream().boxed().filter(id -> !chosen.contains(id)).collect(toSet()));
+            sample.columnIds().stream()
+                .boxed()
+                .filter(id -> !chosen.contains(id))
+                .collect(toSet()));
       }
     }
     missingIds.forEachEntry(

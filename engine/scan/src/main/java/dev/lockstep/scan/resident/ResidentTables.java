@@ -216,7 +216,8 @@ public final class ResidentTables {
     }
     List<Scan> replacements = new ArrayList<>(1);
     LiveRowScan rest =
-        files.omitFiles(commits -> replaceFiles(context, request, residency, commits, replacements::add));
+        files.omitFiles(
+            commits -> replaceFiles(context, request, residency, commits, replacements::add));
     return replacements.isEmpty() ? rest : new UnionScan(replacements.getFirst(), rest);
   }
 

@@ -264,7 +264,9 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
             .getWatches();
     TableWatch watch = watches.get(table.getName());
     if (watch == null || watch.getTableId() != table.getId()) {
-      watch = new TableWatch(clock, localShards, residentTables, watchedPredicates, index.openView(table));
+      watch =
+          new TableWatch(
+              clock, localShards, residentTables, watchedPredicates, index.openView(table));
       watches.put(table.getName(), watch);
       watch.recordPredicateBytes();
     }

@@ -207,7 +207,9 @@ final class TablePreparer {
         Iterables.filter(files, file -> keys.mayMatch(file.getFile().bounds()))) {
       // A shard has received the rows before, and reads them again only for a view.
       boolean isRead =
-          shard.isWhole() ? !isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile()) : watch.lacksUsedPartial(file.getFile());
+          shard.isWhole()
+              ? !isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile())
+              : watch.lacksUsedPartial(file.getFile());
       if (!isRead) {
         // A small file has no separate footer.
         if (shard.isWhole() || file.getFile().location().tail() != null) {

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
@@ -13,6 +12,7 @@ import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.resident.LocalShards;
+import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.ScanEntry;
 import dev.lockstep.scan.table.TableView;
@@ -71,8 +71,12 @@ final class TableWatch {
   private volatile Prepared prepared;
 
   TableWatch(
-      MonotonicClock clock, LocalShards localShards, ResidentTables residentTables, WatchedPredicates predicates, TableView view) {
- this.residentTables = residentTables;
+      MonotonicClock clock,
+      LocalShards localShards,
+      ResidentTables residentTables,
+      WatchedPredicates predicates,
+      TableView view) {
+    this.residentTables = residentTables;
     this.localShards = localShards;
     this.predicates = predicates;
     this.clock = clock;
@@ -92,8 +96,8 @@ final class TableWatch {
   }
 
   boolean isResident() {
- return residentTables.isResident(latest.getTable().getName());
- }
+    return residentTables.isResident(latest.getTable().getName());
+  }
 
   boolean isIdle() {
     return clock.hasElapsed(lastUseNanos, MAX_IDLE_TIME);

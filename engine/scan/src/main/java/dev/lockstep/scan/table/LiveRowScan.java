@@ -281,7 +281,8 @@ public final class LiveRowScan implements Scan {
       return this;
     }
     files.sort(Comparator.comparingLong(file -> file.getEntry().sequence()));
-    return new LiveRowScan(context, view, request, new IndexNode(List.of(), files), uncountedFilter);
+    return new LiveRowScan(
+        context, view, request, new IndexNode(List.of(), files), uncountedFilter);
   }
 
   @Override

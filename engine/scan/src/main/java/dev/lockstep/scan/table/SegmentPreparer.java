@@ -1,11 +1,11 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.scan.cache.CacheBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decodes the segments of one scan ahead of its readers. Thread-safe.
  *
- * <p>In a table that does not fit in the memory cache, a lookup decodes and caches only the slice of
- * a row group from its first to its last match. With a page index, it also fetches only the pages
- * of those rows. See journal/cold-scans.md and journal/page-indexes.md.
+ * <p>In a table that does not fit in the memory cache, a lookup decodes and caches only the slice
+ * of a row group from its first to its last match. With a page index, it also fetches only the
+ * pages of those rows. See journal/cold-scans.md and journal/page-indexes.md.
  */
 final class SegmentPreparer {
   /** Smaller chunks cost less than their page index and then their pages. */
