@@ -80,6 +80,26 @@ class CommitFollowerTest extends ScanTestBase {
   }
 
   @Test
+  void stopsPreparingManyRowsUntilTheNextScan() {
+    AtomicLong nanos = new AtomicLong();
+    scanner = openResidentScanner("idle", ResidentLimits.NONE, nanos::get);
+    assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+    history.writeEntries(history.stageRows(createRows(60_000, 50_000), 50_000));
+    followCommits();
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    long decodedCount = scanner.getTotals().get(Counter.DECODED_VALUES);
+
+    history.writeEntries(history.stageRows(createRows(110_000, 10), 10));
+    followCommits();
+    assertThat(scanner.getTotals().get(Counter.DECODED_VALUES)).isEqualTo(decodedCount);
+
+    assertThat(scanRows(Filter.all(), 2)).hasSize(110_010);
+    history.writeEntries(history.stageRows(createRows(110_010, 10), 10));
+    followCommits();
+    assertWarmScan(110_020);
+  }
+
+  @Test
   void pausesAfterLongRoundAndThenAppliesAllCommits() {
     AtomicLong nanos = new AtomicLong();
     try (ScanService slowScanner =

@@ -1,7 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.common.TimeSlices;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
@@ -61,7 +61,7 @@ final class RewritePools {
         threadCount,
         pool -> {
           ForkJoinWorkerThread thread =
-new ForkJoinWorkerThread(pool) {
+              new ForkJoinWorkerThread(pool) {
                 @Override
                 protected void onStart() {
                   TimeSlices.requestLongSlice();

@@ -184,6 +184,7 @@ final class CommitFollower {
         }
         rowCount += entry.getRowCount();
       }
+      update.watch().recordPreparedRows(rowCount);
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
         applyUpdate(context, update, List.of());
       } else {

@@ -327,7 +327,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     TableWatch watch = follower == null ? null : follower.getWatches().get(name);
     return watch != null
             && residentTables.needsNewFiles(name)
-            && (watch.readsNewFiles() || !residentTables.isResident(name))
+            && (residentTables.isResident(name) ? watch.readsNewFiles() : watch.isWorthPreparing())
         ? watch
         : null;
   }

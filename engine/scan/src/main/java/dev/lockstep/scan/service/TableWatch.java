@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a node remembers about a recently queried table. Thread-safe. */
@@ -33,6 +34,10 @@ final class TableWatch {
   private static final int MAX_SAMPLE_COUNT = 256;
 
   private static final int SAMPLED_FILE_COUNT = 4;
+  private static final long MAX_UNUSED_ROW_COUNT = 50_000;
+
+  /** A dashboard that refreshes this often finds its table prepared at any data rate. */
+  private static final Duration MIN_PREPARED_PERIOD = Duration.ofSeconds(10);
 
   private static final Duration NEW_FILE_READ_PERIOD = Duration.ofSeconds(15);
 
@@ -63,6 +68,7 @@ final class TableWatch {
   private final WatchedPredicates predicates;
   private final Map<Integer, ColumnUse> columnUses = new ConcurrentHashMap<>();
   private final Map<Long, RollupUse> rollupUses = new ConcurrentHashMap<>();
+  private final AtomicLong unusedRowCount = new AtomicLong();
   private volatile long lastUseNanos;
   private volatile long lastNewFileReadNanos;
   private final AtomicInteger sampleCount = new AtomicInteger(2);
@@ -106,6 +112,7 @@ final class TableWatch {
   void recordScan(ScanRequest request) {
     long now = clock.getNanos();
     lastUseNanos = now;
+    unusedRowCount.set(0);
     int columnCount = columnUses.size();
     request.columns().forEach(column -> getUse(column.id()).lastUseNanos = now);
     recordFilter(request.filter(), now);
@@ -122,6 +129,17 @@ final class TableWatch {
       }
     }
     selectivity = estimate;
+  }
+
+  /** Counts the rows of new files that are prepared for the next scan. */
+  void recordPreparedRows(long rowCount) {
+    unusedRowCount.addAndGet(rowCount);
+  }
+
+  /** Returns false once the rows since the last scan have cost more than a cold scan would. */
+  boolean isWorthPreparing() {
+    return unusedRowCount.get() < MAX_UNUSED_ROW_COUNT
+        || !clock.hasElapsed(lastUseNanos, MIN_PREPARED_PERIOD);
   }
 
   /** Returns whether a recent scan of the files may have read one of the newest. */

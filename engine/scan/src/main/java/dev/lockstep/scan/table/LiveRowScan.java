@@ -1,7 +1,6 @@
 package dev.lockstep.scan.table;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
@@ -27,22 +26,18 @@ import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.RecentCopies;
-import dev.lockstep.scan.file.RowGroupWriter;
 import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.KeyFilter;
 import dev.lockstep.scan.filter.RowMatcher;
 import dev.lockstep.scan.table.ReadOrder.SegmentKey;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,9 +64,6 @@ public final class LiveRowScan implements Scan {
 
   private static final ColumnBounds UNKNOWN_BOUNDS = ColumnBounds.of(null, null, true);
 
-  /** Spreads the cost of creating and binding a file. */
-  private static final int MAX_ROW_GROUPS_PER_SPLIT = 32;
-
   private final ScanContext context;
   private final TableView view;
   private final ScanRequest request;
@@ -82,7 +74,7 @@ public final class LiveRowScan implements Scan {
   private final long initialMissCount;
   private final long initialDecodedCount;
   private final long tableFileCount;
-  private final Set<RowGroupKey> extractedRowGroups = new HashSet<>();
+  private final RowGroupExtractor extractor;
   private final Map<List<Column>, ReadOrder> ordersByColumns = new ConcurrentHashMap<>();
 
   /** The scan's filter until one of its passes has counted the files, and then null. */
@@ -94,12 +86,6 @@ public final class LiveRowScan implements Scan {
   private boolean keepsStoredOrder;
   private Runnable closeListener = () -> {};
   private BiConsumer<RollupRequest, List<ScanEntry>> rollupListener = (_, _) -> {};
-
-  private record RowGroupKey(long entryId, int rowGroupIndex) {
-    static RowGroupKey of(SegmentSplit split) {
-      return new RowGroupKey(split.entry().getEntry().id(), split.segment().getRowGroupIndex());
-    }
-  }
 
   public LiveRowScan(ScanContext context, TableView view, ScanRequest request) {
     this(context, view, request, new AtomicReference<@Nullable Filter>(request.filter()));
@@ -130,6 +116,7 @@ public final class LiveRowScan implements Scan {
     this.deletions = new DeletionVectors(context, view);
     this.queue = new SplitQueue(context, view, deletions, request);
     this.reader = new SegmentReader(context, queue, deletions, request);
+    this.extractor = new RowGroupExtractor(context, queue, deletions);
     this.initialMissCount = context.getCounters().get(Counter.CACHE_MISSES);
     this.initialDecodedCount = context.getCounters().get(Counter.DECODED_VALUES);
     this.tableFileCount = view.countFiles();
@@ -452,9 +439,7 @@ public final class LiveRowScan implements Scan {
         openPass(
             columns,
             request.entries(),
-            split ->
-                !extractedRowGroups.contains(RowGroupKey.of(split))
-                    && !readKeys.contains(SegmentKey.of(split)));
+            split -> !extractor.hasExtracted(split) && !readKeys.contains(SegmentKey.of(split)));
     pass.queue.setReadOrder(order);
     if (keepsStoredOrder) {
       pass.keepStoredOrder();
@@ -530,63 +515,7 @@ public final class LiveRowScan implements Scan {
   @Override
   public List<ParquetSplit> extractParquetSplits(
       Supplier<Path> paths, long maxBytes, RecentCopies recentCopies) {
-    RowGroupWriter writer = new RowGroupWriter(context, queue.listUsedColumns(), recentCopies);
-    List<ParquetSplit> extracted = new ArrayList<>();
-    List<SegmentSplit> polled = new ArrayList<>();
-    // Read-ahead interleaves the row groups of different files.
-    Map<Long, List<SegmentSplit>> splitsByEntryId = new LinkedHashMap<>();
-    long totalBytes = 0;
-    for (SegmentSplit split = queue.pollSegment(true);
-        split != null;
-        split = queue.pollSegment(true)) {
-      context.checkActive();
-      polled.add(split);
-      long byteCount = writer.measureSegment(split.segment());
-      totalBytes += byteCount;
-      if (totalBytes > maxBytes) {
-        break;
-      }
-      if (byteCount > 0) {
-        long entryId = RowGroupKey.of(split).entryId();
-        List<SegmentSplit> group = splitsByEntryId.computeIfAbsent(entryId, _ -> new ArrayList<>());
-        group.add(split);
-        if (group.size() == MAX_ROW_GROUPS_PER_SPLIT
-            || group.stream().mapToLong(Split::getRowCount).sum() == split.entry().getRowCount()) {
-          extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
-          splitsByEntryId.remove(entryId);
-        }
-      }
-    }
-    for (List<SegmentSplit> group : splitsByEntryId.values()) {
-      context.checkActive();
-      extractGroup(writer, group, paths.get()).ifPresent(extracted::add);
-    }
-    polled.removeIf(split -> extractedRowGroups.contains(RowGroupKey.of(split)));
-    queue.returnSegments(polled);
-    queue.reportHits();
-    return extracted;
-  }
-
-  private Optional<ParquetSplit> extractGroup(
-      RowGroupWriter writer, List<SegmentSplit> group, Path path) {
-    // Read-ahead reorders row groups, and only a copy with the same order is reused.
-    group.sort(Comparator.comparingInt(split -> split.segment().getRowGroupIndex()));
-    BitSet deletedRows = new BitSet();
-    int rowCount = 0;
-    for (SegmentSplit split : group) {
-      int firstRow = rowCount;
-      deletions.findDeletedRows(split.entry(), split.segment(), null).toBitSet().stream()
-          .forEach(row -> deletedRows.set(firstRow + row));
-      rowCount += split.segment().getRowCount();
-    }
-    try {
-      ParquetSplit written =
-          writer.writeSplit(Lists.transform(group, SegmentSplit::segment), deletedRows, path);
-      group.forEach(split -> extractedRowGroups.add(RowGroupKey.of(split)));
-      return Optional.of(written);
-    } catch (IOException _) {
-      return Optional.empty(); // The disk is full or faulty, and readBatch needs none.
-    }
+    return extractor.extractSplits(paths, maxBytes, recentCopies);
   }
 
   public void setCloseListener(Runnable listener) {
