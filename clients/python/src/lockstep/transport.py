@@ -14,6 +14,7 @@ from lockstep.errors import ConflictError, LockstepError
 from lockstep.nodes import Node, ReplicaDirectory, SilentNodeError
 
 _PROTOCOL_VERSION = "1"
+_NODE_IMPAIRED = "Lockstep-Node-Impaired"
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 # A request that silences each node that it reaches must finish in the end.
@@ -143,7 +144,7 @@ class Transport:
             node = self._nodes[node_index]
             result = self._try_node(node, request, abandoned_count < _MAX_ABANDONED_ATTEMPTS)
             if isinstance(result, Response):
-                if "Lockstep-Node-Impaired" in result.headers:
+                if _NODE_IMPAIRED in result.headers:
                     self._node_index = (node_index + 1) % len(self._nodes)
                 return result
             failure = result.error
@@ -178,6 +179,8 @@ class Transport:
             return None
         result = self._try_node(replica, request, may_abandon=True)
         if isinstance(result, Response):
+            if _NODE_IMPAIRED in result.headers:
+                replica.record_replica_failure()
             return result
         if not isinstance(result.error, LockstepError):
             replica.record_replica_failure()

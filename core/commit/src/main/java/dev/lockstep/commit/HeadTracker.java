@@ -1,5 +1,6 @@
 package dev.lockstep.commit;
 
+import dev.lockstep.commit.witness.ObsoleteWitnessesException;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -75,7 +76,7 @@ public final class HeadTracker {
                     root -> {
                       confirm(checkNotOlder(root.pointer(), known), startNanos);
                       return root;
-                    }));
+                    }).orIfObsolete(() -> new ConfirmedRoot(readFromCatalog(), Map.of())));
   }
 
   /**
@@ -85,7 +86,12 @@ public final class HeadTracker {
   public RootPointer readFromCatalog() {
     long startNanos = scheduler.getNanos();
     CachedHead known = getSupportedHead();
-    RootPointer pointer = witnesses.revealPointer(readCurrentRoot());
+    RootPointer pointer;
+    try {
+      pointer = witnesses.revealPointer(readCurrentRoot());
+    } catch (ObsoleteWitnessesException _) {
+      pointer = witnesses.revealPointer(readCurrentRoot());
+    }
     return confirm(checkNotOlder(pointer, known), startNanos);
   }
 

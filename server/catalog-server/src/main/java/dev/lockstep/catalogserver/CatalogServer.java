@@ -1,5 +1,11 @@
 package dev.lockstep.catalogserver;
 
+import dev.lockstep.commit.runtime.SystemScheduler;
+import dev.lockstep.commit.runtime.SlownessMonitor;
+import dev.lockstep.commit.runtime.SlownessDetector;
+import dev.lockstep.commit.runtime.Deadline;
+import static java.util.function.Predicate.not;
+import java.util.List;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
 
   static {
@@ -33,6 +40,10 @@ public final class CatalogServer implements AutoCloseable {
   private final MemberSecurity security;
   private final StartupGuard guard;
   private final WitnessServer witnessServer;
+  private final MemberProbes probes;
+  private final MemberChanges changes;
+  private final SlownessDetector detector = new SlownessDetector(MonotonicClock.SYSTEM);
+  private final SlowMemberPolicy slowMemberPolicy = new SlowMemberPolicy(MonotonicClock.SYSTEM);
   private final Closer resources;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Thread thread = Thread.ofPlatform().name("catalog-member").unstarted(this::run);
@@ -48,13 +59,16 @@ public final class CatalogServer implements AutoCloseable {
     DataDirectory.createRoot(config.dataDirectory());
     lockDirectory(config.dataDirectory(), resources);
     dataDirectory = new DataDirectory(config.dataDirectory(), stepListener);
-    dataDirectory.checkMemberCount(config.members().size());
     security = new MemberSecurity(config);
     resources.register(security::close);
-    guard = new StartupGuard(config, dataDirectory, new GuardClient(config.members(), security));
+    GuardClient guardClient = new GuardClient(security::createSocket, security.getAuthentication());
+    guard = new StartupGuard(config, dataDirectory, guardClient);
+    probes = new MemberProbes(guardClient, detector, this::isReady);
+    resources.register(probes::close);
+    changes = new MemberChanges(config, peer);
     witnessServer = new WitnessServer(config);
     GuardServer guardServer =
-        new GuardServer(config, security, dataDirectory, peer::isInQuorum, witnessServer);
+        new GuardServer(config, security, dataDirectory, peer, witnessServer, probes, changes);
     resources.register(guardServer::close);
     dataDirectory.recover();
     guardServer.start();
@@ -138,7 +152,8 @@ public final class CatalogServer implements AutoCloseable {
   private void run() {
     try {
       startPeer();
-      guard.completeStartup();
+      guard.completeStartup(peer.getEnsemble().committed().listIds().size());
+      changes.updateRegistryIfDue();
       // A start begins a new log in a new epoch, so no zxid would reveal a truncation of the
       // previous log. After this snapshot, no replay needs that log.
       while (!peer.takeSnapshot()) {
@@ -146,7 +161,10 @@ public final class CatalogServer implements AutoCloseable {
       }
       startupCompleted = true;
       LOG.info("catalog member is ready: address={}", config.getOwnAddress());
-      purgeLogsUntilFailure();
+      try (SlownessMonitor monitor = new SlownessMonitor(detector, SystemScheduler.INSTANCE)) {
+        monitor.start(this::compareWithOtherMembers);
+        runMaintenanceUntilFailure();
+      }
     } catch (IOException | InterruptedException | RuntimeException e) {
       reportFailure(e);
     } finally {
@@ -167,20 +185,42 @@ public final class CatalogServer implements AutoCloseable {
   }
 
   private void startPeer() throws IOException, InterruptedException {
-    guard.prepareDisk();
+    StartupGuard.Start start = guard.prepareDisk();
+    witnessServer.start(start.id(), start.ensemble().committed());
     var _ = peer.getLogFailure().thenAccept(this::reportFailure);
     resources.register(peer::close);
     peer.start(
-        config, dataDirectory.getCurrent().root(), security.getAuthentication().getLoginContext());
+        config, start, dataDirectory.getCurrent().root(), security.getAuthentication().getLoginContext());
     while (peer.isAlive() && !peer.isServing()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private void purgeLogsUntilFailure() throws IOException, InterruptedException {
+  private void compareWithOtherMembers() {
+    List<MemberAddress> members = peer.getEnsemble().committed().listAddresses();
+    List<MemberAddress> others = members.stream().filter(not(config.getOwnAddress()::equals)).toList();
+    others.forEach(probes::startProbe);
+    boolean haveOthersMajority = 2 * others.stream().filter(probes::isHealthy).count() > members.size();
+    switch (slowMemberPolicy.chooseAction(detector.isSlow(), peer.isLeader(), haveOthersMajority)) {
+      case NONE -> {}
+      case RESIGN -> {
+        LOG.warn("resigning as the leader, because this member is much slower than the others");
+        peer.resignLeadership();
+      }
+      case DISCONNECT_CLIENTS -> peer.disconnectClients();
+    }
+  }
+
+  private void runMaintenanceUntilFailure() throws IOException, InterruptedException {
+    Deadline nextPurge = Deadline.createAfter(MonotonicClock.SYSTEM, PURGE_INTERVAL);
     while (peer.isAlive()) {
-      Thread.sleep(PURGE_INTERVAL);
-      dataDirectory.getCurrent().purgeOldFiles();
+      Thread.sleep(MAINTENANCE_INTERVAL);
+      changes.updateRegistryIfDue();
+      witnessServer.setMembers(peer.getEnsemble().committed());
+      if (nextPurge.hasPassed()) {
+        dataDirectory.getCurrent().purgeOldFiles();
+        nextPurge = Deadline.createAfter(MonotonicClock.SYSTEM, PURGE_INTERVAL);
+      }
     }
     throw new IOException("the ZooKeeper peer stopped");
   }

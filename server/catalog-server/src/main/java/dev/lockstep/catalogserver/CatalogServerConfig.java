@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of one member of an embedded ensemble.
  *
- * @param members the advertised addresses of all members, in the same order on every member
+ * @param members the advertised addresses of all members, in the same order on every member. Once
+ *     members have been added or removed, it only serves to find them.
  * @param memberIndex the index of this member in {@code members}
  * @param listenHost the local address to bind. Unless it is a wildcard, the quorum and election
  *     ports bind the advertised host.
@@ -29,15 +30,19 @@ public record CatalogServerConfig(
     String secret,
     @Nullable TlsFiles tls,
     String zone) {
+  /** The sizes of a new catalog. */
   public static final Set<Integer> MEMBER_COUNTS = Set.of(1, 3, 5);
+
+  static final int MAX_MEMBER_COUNT = 7;
+
   private static final int MIN_SECRET_LENGTH = 16;
 
   public CatalogServerConfig {
     Zones.checkName(zone);
     members = List.copyOf(members);
     checkArgument(
-        MEMBER_COUNTS.contains(members.size()),
-        "a catalog has 1, 3 or 5 members, not %s",
+        members.size() <= MAX_MEMBER_COUNT,
+        "a catalog has at most %s members, not %s", MAX_MEMBER_COUNT,
         members.size());
     checkArgument(
         Set.copyOf(members).size() == members.size(), "members=%s has a duplicate", members);
@@ -57,7 +62,7 @@ public record CatalogServerConfig(
     return createClientConfig(members, ZooKeeperCatalogConfig.DEFAULT_CHROOT);
   }
 
-  ZooKeeperCatalogConfig createClientConfig(List<MemberAddress> servers, String chroot) {
+  public ZooKeeperCatalogConfig createClientConfig(List<MemberAddress> servers, String chroot) {
     return ZooKeeperCatalogConfig.of(Joiner.on(',').join(servers) + chroot)
         .withSecret(secret)
         .withTls(tls);

@@ -1,5 +1,7 @@
 package dev.lockstep.catalogserver;
 
+import java.util.stream.IntStream;
+import java.util.OptionalInt;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
@@ -80,16 +82,11 @@ final class DataDirectory {
     }
   }
 
-  /** The root entry fixes the number of witnesses, so a catalog cannot change its size. */
-  void checkMemberCount(int memberCount) throws IOException {
-    for (int otherCount : CatalogServerConfig.MEMBER_COUNTS) {
-      if (otherCount != memberCount && Files.exists(getMemberCountFile(otherCount))) {
-        throw new IOException(
-            ("dataDirectory=%s belongs to a catalog of %d members, not %d; to change that number,"
-                    + " bootstrap an empty catalog and run 'lockstep catalog restore'")
-                .formatted(root, otherCount, memberCount));
-      }
-    }
+  /** Returns the size of the catalog that this member has last joined, if it has joined one. */
+  OptionalInt findMemberCount() {
+    return IntStream.rangeClosed(1, CatalogServerConfig.MAX_MEMBER_COUNT)
+        .filter(count -> Files.exists(getMemberCountFile(count)))
+        .findFirst();
   }
 
   HistoryFiles getCurrent() {
@@ -100,13 +97,18 @@ final class DataDirectory {
     return Files.exists(root.resolve(BOOTSTRAP_FILE));
   }
 
-  OutOfQuorum readStatus() throws IOException {
+  synchronized MemberReport readReport(CatalogServerConfig config) throws IOException {
+    Optional<History> history = readHistory();
+    Optional<Ensemble> stored =
+        history.isEmpty()
+            ? Optional.empty()
+            : (readCurrentHistory().isPresent() ? current : retired).readEnsemble();
     // The release that added the epoch links also added the member count file.
-    boolean hasEpochLinks =
-        CatalogServerConfig.MEMBER_COUNTS.stream()
-            .map(this::getMemberCountFile)
-            .anyMatch(Files::exists);
-    return new OutOfQuorum(readHistory(), isBootstrapRequested(), hasEpochLinks);
+    return new MemberReport(
+        new OutOfQuorum(history, isBootstrapRequested(), findMemberCount().isPresent()),
+        stored.orElse(Ensemble.fromOptions(config.members())),
+        /* isLeader= */ false,
+        config.zone());
   }
 
   synchronized Optional<History> readHistory() throws IOException {
@@ -157,7 +159,11 @@ final class DataDirectory {
   /** Deletes what only a member that has not caught up needs. */
   synchronized void completeStartup(String catalogId, int memberCount) throws IOException {
     current.writeCatalogId(catalogId);
+    OptionalInt previousCount = findMemberCount();
     Files.write(getMemberCountFile(memberCount), new byte[0]);
+    if (previousCount.orElse(memberCount) != memberCount) {
+      Files.delete(getMemberCountFile(previousCount.getAsInt()));
+    }
     Files.deleteIfExists(root.resolve(BOOTSTRAP_FILE));
     HistoryFiles.syncPath(root);
     stepListener.onStepCompleted("delete bootstrap request");

@@ -1,5 +1,21 @@
 package dev.lockstep.catalogserver;
 
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.RequestRecord;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.proto.ReconfigRequest;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.ZooDefs;
+import com.google.common.base.Joiner;
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.commit.runtime.Deadline;
+import java.util.List;
+import java.time.Duration;
+import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -63,12 +79,19 @@ final class EmbeddedPeer implements AutoCloseable {
 
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 60_000;
 
+  /** A leader that has resigned leaves the others this long for their election. */
+  private static final Duration ELECTION_DELAY = Duration.ofSeconds(3);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
   /** Room for every client of a 1,000-node cluster to reconnect at once. */
   private static final int LISTEN_BACKLOG = 2048;
 
   // Set before the peer starts, so that isInQuorum() never misses a leader or follower.
   private volatile @Nullable QuorumPeer peer;
 
+  private volatile @Nullable Ensemble ensemble;
+  private volatile Deadline electionStart = Deadline.createAfter(MonotonicClock.SYSTEM, Duration.ZERO);
   private final CompletableFuture<Throwable> logFailure = new CompletableFuture<>();
 
   /** Must run before any ZooKeeper server class is initialized. */
@@ -79,14 +102,22 @@ final class EmbeddedPeer implements AutoCloseable {
   }
 
   /** Returns once the peer has loaded {@code dataDirectory} and begun its election. */
-  void start(CatalogServerConfig config, Path dataDirectory, String loginContext)
+  void start(CatalogServerConfig config, StartupGuard.Start start, Path dataDirectory, String loginContext)
       throws IOException {
     Files.createDirectories(dataDirectory);
     HistoryFiles.syncPath(config.dataDirectory());
-    Files.writeString(dataDirectory.resolve("myid"), Integer.toString(config.memberIndex() + 1));
+    Files.writeString(dataDirectory.resolve("myid"), Integer.toString(start.id() + 1));
+    ensemble = start.ensemble();
     QuorumPeerConfig peerConfig = new QuorumPeerConfig();
     try {
-      peerConfig.parseProperties(createProperties(config, dataDirectory, loginContext));
+      Properties properties = createProperties(config, dataDirectory, loginContext);
+      MemberList members = start.ensemble().committed();
+      // A server must be in its first list. It then takes the real one, and follows without a vote.
+      boolean isVoter = members.addressesById().containsKey(start.id());
+      properties.putAll(
+          (isVoter ? members : members.addMembers(Map.of(start.id(), config.getOwnAddress()))).toProperties());
+      properties.remove("version");
+      peerConfig.parseProperties(properties);
     } catch (QuorumPeerConfig.ConfigException e) {
       throw new IOException("ZooKeeper rejected " + config, e);
     }
@@ -95,7 +126,7 @@ final class EmbeddedPeer implements AutoCloseable {
         ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY,
         (config.tls() == null ? NIOServerCnxnFactory.class : NettyServerCnxnFactory.class)
             .getName());
-    Launcher launcher = new Launcher();
+    Launcher launcher = new Launcher(start, new HistoryFiles(dataDirectory));
     Thread.ofPlatform().name("catalog-peer").daemon().start(() -> launcher.runPeer(peerConfig));
     // join() ignores interrupts, which must not abandon a peer that is about to run.
     try {
@@ -127,6 +158,61 @@ final class EmbeddedPeer implements AutoCloseable {
       var _ = server.takeSnapshot(/* syncSnap= */ true, /* isSevere= */ false);
       return true;
     }
+  }
+
+  /** Call it only after {@link #start}. */
+  Ensemble getEnsemble() {
+    return requireNonNull(ensemble);
+  }
+
+  boolean isLeader() {
+    return findLeader().isPresent() && isServing();
+  }
+
+  private Optional<Leader> findLeader() {
+    return getPeer().map(running -> running.leader);
+  }
+
+  /** Returns whether this peer leads, and the member {@code id} follows it without a backlog. */
+  boolean isFollowerSynced(int id) {
+    return findLeader().stream()
+        .flatMap(leader -> leader.getForwardingFollowers().stream())
+        .filter(LearnerHandler::synced)
+        .map(LearnerHandler::getLearnerHandlerInfo)
+        // A follower's packets are counted only after its synchronization.
+        .anyMatch(info -> Long.valueOf(id + 1L).equals(info.get("sid")) && !Long.valueOf(0).equals(info.get("packets_received")));
+  }
+
+  /** Makes this leader propose {@code members}, unless they have changed since {@code previous}. */
+  void proposeMembers(MemberList previous, MemberList members) {
+    Properties servers = members.toProperties();
+    servers.remove("version");
+    ReconfigRequest request =
+        new ReconfigRequest(null, null, Joiner.on(',').withKeyValueSeparator('=').join(servers), previous.version());
+    // Only ZooKeeper's superuser may do this, so the request comes from within the server.
+    getServer()
+        .ifPresent(
+            server ->
+                server.submitRequest(
+                    new Request(
+                        null,
+                        server.getSessionTracker().createSession(MAX_SESSION_TIMEOUT_MILLIS),
+                        0,
+                        ZooDefs.OpCode.reconfig,
+                        RequestRecord.fromRecord(request),
+                        List.of(new Id("super", "")))));
+  }
+
+  /** Ends this leader's epoch as a failed thread would, and stays out of the next election. */
+  void resignLeadership() {
+    electionStart = Deadline.createAfter(MonotonicClock.SYSTEM, ELECTION_DELAY);
+    getServer()
+        .ifPresent(server -> server.getZooKeeperServerListener().notifyStopping("a slow leader", 0));
+  }
+
+  /** The clients resume their sessions on the next member. */
+  void disconnectClients() {
+    getPeer().ifPresent(QuorumPeer::closeAllConnections);
   }
 
   boolean isInQuorum() {
@@ -180,20 +266,62 @@ final class EmbeddedPeer implements AutoCloseable {
             Map.entry(QuorumAuth.QUORUM_SERVER_SASL_LOGIN_CONTEXT, loginContext),
             Map.entry(QuorumAuth.QUORUM_LEARNER_SASL_LOGIN_CONTEXT, loginContext))
         .forEach((key, value) -> properties.setProperty(key, value.toString()));
-    for (int index = 0; index < config.members().size(); index++) {
-      MemberAddress member = config.members().get(index);
-      properties.setProperty(
-          "server." + (index + 1),
-          HostAndPort.fromParts(member.host(), member.getQuorumPort())
-              + ":"
-              + member.getElectionPort());
-    }
     return properties;
   }
 
   /** Exposes the peer, which {@link QuorumPeerMain} creates inside a blocking call. */
   private final class Launcher extends QuorumPeerMain {
     final CompletableFuture<Boolean> started = new CompletableFuture<>();
+    private final StartupGuard.Start start;
+    private final HistoryFiles files;
+
+    Launcher(StartupGuard.Start start, HistoryFiles files) {
+      this.start = start;
+      this.files = files;
+    }
+
+    /** ZooKeeper relies on the lists being durable before it acknowledges their change. */
+    private synchronized void storeEnsemble(QuorumPeer source) {
+      Ensemble previous = getEnsemble();
+      MemberList committed = MemberList.fromVerifier(source.getQuorumVerifier());
+      MemberList latest = MemberList.fromVerifier(source.getLastSeenQuorumVerifier());
+      List<Integer> previousIds = previous.committed().listIds();
+      boolean isChanged =
+          previous.isChanged() || !committed.listIds().equals(previousIds) || !latest.listIds().equals(previousIds);
+      if (!isChanged) {
+        MemberList configured = new MemberList(committed.version(), previous.committed().addressesById());
+        ensemble = new Ensemble(configured, configured, /* isChanged= */ false);
+        return;
+      }
+      Ensemble next = new Ensemble(committed, latest, /* isChanged= */ true);
+      try {
+        files.writeEnsemble(next);
+      } catch (IOException e) {
+        logFailure.complete(e);
+        throw new UncheckedIOException(e);
+      }
+      ensemble = next;
+    }
+
+    /** Gives {@code target} the versions of the stored lists, which its options cannot have. */
+    private void restoreEnsemble(QuorumPeer target) {
+      Ensemble stored = start.ensemble();
+      if (stored.isChanged() || !stored.committed().addressesById().containsKey(start.id())) {
+        if (stored.committed().addressesById().containsKey(start.id())) {
+          target.getQuorumVerifier().setVersion(stored.committed().version());
+          target.setLastSeenQuorumVerifier(createVerifier(stored.latest()), false);
+        }
+        storeEnsemble(target);
+      }
+    }
+
+    private static QuorumVerifier createVerifier(MemberList members) {
+      try {
+        return new QuorumMaj(members.toProperties());
+      } catch (QuorumPeerConfig.ConfigException e) {
+        throw new IllegalStateException("ZooKeeper rejected " + members, e);
+      }
+    }
 
     void runPeer(QuorumPeerConfig config) {
       try {
@@ -215,8 +343,40 @@ final class EmbeddedPeer implements AutoCloseable {
           }
         }
 
+        /** The option would also make ZooKeeper back up a config file, which does not exist. */
+        @Override
+        public boolean isReconfigEnabled() {
+          return true;
+        }
+
+        @Override
+        public QuorumVerifier setQuorumVerifier(QuorumVerifier verifier, boolean writesToDisk) {
+          QuorumVerifier previous = super.setQuorumVerifier(verifier, false);
+          if (writesToDisk) {
+            storeEnsemble(this);
+          }
+          return previous;
+        }
+
+        @Override
+        public void setLastSeenQuorumVerifier(QuorumVerifier verifier, boolean writesToDisk) {
+          super.setLastSeenQuorumVerifier(verifier, false);
+          if (writesToDisk) {
+            storeEnsemble(this);
+          }
+        }
+
+        @Override
+        protected Election makeLEStrategy() {
+          while (isRunning() && !electionStart.hasPassed()) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+          }
+          return super.makeLEStrategy();
+        }
+
         @Override
         public synchronized void start() {
+          restoreEnsemble(this);
           peer = this;
           super.start();
           started.complete(true);

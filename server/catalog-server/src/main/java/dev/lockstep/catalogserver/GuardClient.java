@@ -1,52 +1,79 @@
 package dev.lockstep.catalogserver;
 
+import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.catalogserver.MemberStatus.Unreachable;
+import dev.lockstep.common.Zones;
+import dev.lockstep.common.PemFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 
-/** Sends requests to the guards of other members. */
-record GuardClient(List<MemberAddress> members, MemberSecurity security) {
-  MemberStatus fetchStatus(int memberIndex) {
-    try (Socket socket = security.createSocket()) {
-      return GuardProtocol.readStatus(
-          sendRequest(
-              socket,
-              security.getAuthentication(),
-              members,
-              memberIndex,
-              GuardProtocol.GET_STATUS));
+/** Sends requests to the guards of members. The caller keeps ownership of {@code authentication}. */
+record GuardClient(SocketSource sockets, MemberAuthentication authentication) {
+  /** Creates unconnected sockets. */
+  interface SocketSource {
+    Socket createSocket() throws IOException;
+  }
+
+  /** The input of a response, and the option {@code members} of the guard that sends it. */
+  record Response(DataInputStream input, List<MemberAddress> configuredMembers) {}
+
+  /** Returns the sockets of a process that is no member. */
+  static SocketSource createSocketSource(ZooKeeperCatalogConfig config) {
+    if (config.tls() == null) {
+      return Socket::new;
+    }
+    SocketFactory factory =
+        PemFiles.createClientSslContext(config.tls().trustedCertificate()).getSocketFactory();
+    return () -> {
+      SSLSocket socket = (SSLSocket) factory.createSocket();
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      socket.setSSLParameters(parameters);
+      return socket;
+    };
+  }
+
+  MemberReport fetchReport(MemberAddress member, Ensemble ownEnsemble) {
+    try (Socket socket = sockets.createSocket()) {
+      Response response = sendRequest(socket, member, GuardProtocol.GET_STATUS);
+      return GuardProtocol.readReport(response.input, response.configuredMembers);
     } catch (IOException e) {
-      return new Unreachable("address=%s cause=%s".formatted(members.get(memberIndex), e));
+      return new MemberReport(
+          new Unreachable("address=%s cause=%s".formatted(member, e)),
+          ownEnsemble,
+          /* isLeader= */ false,
+          Zones.NONE);
     }
   }
 
-  void downloadHistory(int memberIndex, HistoryFiles target) throws IOException {
-    try (Socket socket = security.createSocket()) {
-      target.extractArchive(
-          sendRequest(
-              socket,
-              security.getAuthentication(),
-              members,
-              memberIndex,
-              GuardProtocol.GET_HISTORY));
+  void downloadHistory(MemberAddress member, HistoryFiles target) throws IOException {
+    try (Socket socket = sockets.createSocket()) {
+      target.extractArchive(sendRequest(socket, member, GuardProtocol.GET_HISTORY).input);
     }
   }
 
-  /**
-   * Connects {@code socket}, checks which member answers, and returns the input of the response.
-   */
-  static DataInputStream sendRequest(
-      Socket socket,
-      MemberAuthentication authentication,
-      List<MemberAddress> members,
-      int memberIndex,
-      int request)
+  /** Returns the reason for a refusal, or an empty string. */
+  String requestChange(MemberAddress leader, boolean isAddition, MemberAddress member)
       throws IOException {
-    MemberAddress member = members.get(memberIndex);
+    try (Socket socket = sockets.createSocket()) {
+      DataInputStream input = sendRequest(socket, leader, GuardProtocol.CHANGE_MEMBERS).input;
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeBoolean(isAddition);
+      output.writeUTF(member.toString());
+      return input.readUTF();
+    }
+  }
+
+  /** Connects {@code socket}, and checks which member answers. */
+  Response sendRequest(Socket socket, MemberAddress member, int request) throws IOException {
     int handshakeTimeoutMillis = (int) GuardProtocol.HANDSHAKE_TIMEOUT.toMillis();
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(handshakeTimeoutMillis);
@@ -54,15 +81,9 @@ record GuardClient(List<MemberAddress> members, MemberSecurity security) {
         new InetSocketAddress(member.host(), member.getGuardPort()), handshakeTimeoutMillis);
     authentication.authenticateConnected(socket, member.host());
     DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    String greeting = input.readUTF();
-    String expectedGreeting = GuardProtocol.createGreeting(members, memberIndex);
-    if (!greeting.equals(expectedGreeting)) {
-      throw new IOException(
-          "the member is configured with '%s', expected '%s'"
-              .formatted(greeting, expectedGreeting));
-    }
+    List<MemberAddress> configuredMembers = GuardProtocol.parseGreeting(input.readUTF(), member);
     socket.setSoTimeout((int) GuardProtocol.READ_TIMEOUT.toMillis());
     socket.getOutputStream().write(request);
-    return input;
+    return new Response(input, configuredMembers);
   }
 }

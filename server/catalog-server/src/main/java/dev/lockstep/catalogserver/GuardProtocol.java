@@ -1,5 +1,10 @@
 package dev.lockstep.catalogserver;
 
+import static java.util.Objects.requireNonNull;
+import dev.lockstep.common.Zones;
+import com.google.common.base.Splitter;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
 import java.io.DataInputStream;
@@ -11,10 +16,10 @@ import java.util.Optional;
 
 /**
  * The wire format of the guard's port. After authentication the server sends its greeting, the
- * client sends one request byte, and the server answers and closes. Requests never change the disk.
+ * client sends one request byte, and the server answers and closes. Only {@link #CHANGE_MEMBERS} changes anything.
  */
 final class GuardProtocol {
-  /** Answered with an encoded {@link MemberStatus}. */
+  /** Answered with an encoded {@link MemberReport}. */
   static final int GET_STATUS = 1;
 
   /** Answered with a ZIP archive of the history's files. */
@@ -22,6 +27,18 @@ final class GuardProtocol {
 
   /** From a node. The connection stays open, and carries {@link WitnessFrames} from then on. */
   static final int OPEN_WITNESS = 3;
+
+  /** From a member. The connection stays open, and carries the {@link MemberProbes}. */
+  static final int OPEN_PROBE = 4;
+
+  /**
+   * To the leader, followed by whether to add or remove, and the address. Answered with the reason
+   * for a refusal, or an empty string.
+   */
+  static final int CHANGE_MEMBERS = 5;
+
+  private static final Pattern GREETING_PATTERN =
+      Pattern.compile("protocol=1 memberIndex=(\\d+) members=\\[(.+)]");
 
   /** Bounds connecting and authenticating, so that a frozen member is noticed quickly. */
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(2);
@@ -31,12 +48,49 @@ final class GuardProtocol {
 
   private GuardProtocol() {}
 
-  /** Differs between members whose protocol versions or member lists differ. */
+  /** Names the protocol and the member's options. */
   static String createGreeting(List<MemberAddress> members, int memberIndex) {
     return "protocol=1 memberIndex=%d members=%s".formatted(memberIndex, members);
   }
 
-  static void writeStatus(MemberStatus status, DataOutput output) throws IOException {
+  /** Returns the option {@code members} of a guard, and throws unless it is that of {@code member}. */
+  static List<MemberAddress> parseGreeting(String greeting, MemberAddress member)
+      throws IOException {
+    Matcher matcher = GREETING_PATTERN.matcher(greeting);
+    if (matcher.matches()) {
+      List<MemberAddress> members =
+          Splitter.on(',').splitToStream(requireNonNull(matcher.group(2))).map(MemberAddress::parse).toList();
+      if (members.indexOf(member) == Integer.parseInt(requireNonNull(matcher.group(1)))) {
+        return members;
+      }
+    }
+    throw new IOException(
+        "the member is configured with '%s', expected address=%s".formatted(greeting, member));
+  }
+
+  static void writeReport(MemberReport report, DataOutput output) throws IOException {
+    writeStatus(report.status(), output);
+    output.writeBoolean(report.isLeader());
+    output.writeUTF(report.zone());
+    output.writeUTF(report.ensemble().isChanged() ? report.ensemble().toText() : "");
+  }
+
+  static MemberReport readReport(DataInputStream input, List<MemberAddress> configuredMembers)
+      throws IOException {
+    MemberStatus status = readStatus(input);
+    Ensemble configured = Ensemble.fromOptions(configuredMembers);
+    int leaderFlag = input.read();
+    // Members are upgraded one at a time, and the response of an earlier release ends here.
+    if (leaderFlag < 0) {
+      return new MemberReport(status, configured, /* isLeader= */ false, Zones.NONE);
+    }
+    String zone = input.readUTF();
+    String ensemble = input.readUTF();
+    return new MemberReport(
+        status, ensemble.isEmpty() ? configured : Ensemble.parse(ensemble), leaderFlag == 1, zone);
+  }
+
+  private static void writeStatus(MemberStatus status, DataOutput output) throws IOException {
     output.writeBoolean(status instanceof InQuorum);
     if (status
         instanceof
@@ -53,7 +107,7 @@ final class GuardProtocol {
     }
   }
 
-  static MemberStatus readStatus(DataInputStream input) throws IOException {
+  private static MemberStatus readStatus(DataInputStream input) throws IOException {
     if (input.readBoolean()) {
       return new InQuorum();
     }

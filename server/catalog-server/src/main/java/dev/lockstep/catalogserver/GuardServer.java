@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the guards of other members this member's status and history, for as long as it runs. It
- * also authenticates the connections of nodes to the witness.
+ * also authenticates the connections to the witness, the probes and changes of the members.
  */
 final class GuardServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GuardServer.class);
@@ -29,8 +29,11 @@ final class GuardServer implements AutoCloseable {
   private final String greeting;
   private final MemberSecurity security;
   private final DataDirectory dataDirectory;
-  private final BooleanSupplier inQuorum;
+  private final CatalogServerConfig config;
+  private final EmbeddedPeer peer;
   private final WitnessServer witnessServer;
+  private final MemberProbes probes;
+  private final MemberChanges changes;
   private final ServerSocket serverSocket;
   private final Thread acceptor =
       Thread.ofVirtual().name("catalog-guard-acceptor").unstarted(this::acceptConnections);
@@ -40,13 +43,18 @@ final class GuardServer implements AutoCloseable {
       CatalogServerConfig config,
       MemberSecurity security,
       DataDirectory dataDirectory,
-      BooleanSupplier inQuorum,
-      WitnessServer witnessServer)
+      EmbeddedPeer peer,
+      WitnessServer witnessServer,
+ MemberProbes probes,
+ MemberChanges changes)
       throws IOException {
     this.greeting = GuardProtocol.createGreeting(config.members(), config.memberIndex());
     this.security = security;
     this.dataDirectory = dataDirectory;
-    this.inQuorum = inQuorum;
+    this.config = config;
+    this.peer = peer;
+    this.probes = probes;
+    this.changes = changes;
     this.witnessServer = witnessServer;
     this.serverSocket = security.createServerSocket();
     InetSocketAddress address =
@@ -99,13 +107,21 @@ final class GuardServer implements AutoCloseable {
       int request = input.readUnsignedByte();
       switch (request) {
         case GuardProtocol.GET_STATUS -> {
-          GuardProtocol.writeStatus(readStatus(), output);
+          GuardProtocol.writeReport(readReport(), output);
           output.flush();
         }
         case GuardProtocol.GET_HISTORY -> dataDirectory.writeArchive(output);
         case GuardProtocol.OPEN_WITNESS -> {
           witnessServer.adoptConnection(socket, input);
           isAdopted = true;
+        }
+        case GuardProtocol.OPEN_PROBE -> {
+          probes.adoptConnection(socket, input);
+          isAdopted = true;
+        }
+        case GuardProtocol.CHANGE_MEMBERS -> {
+          output.writeUTF(changes.tryChange(input.readBoolean(), MemberAddress.parse(input.readUTF())));
+          output.flush();
         }
         default -> throw new IOException("unknown guard request=" + request);
       }
@@ -127,12 +143,14 @@ final class GuardServer implements AutoCloseable {
     }
   }
 
-  private MemberStatus readStatus() throws IOException {
-    if (inQuorum.getAsBoolean()) {
-      return new InQuorum();
+  private MemberReport readReport() throws IOException {
+    if (!peer.isInQuorum()) {
+      MemberReport report = dataDirectory.readReport(config);
+      // A server that joined a quorum during the read may have changed the files.
+      if (!peer.isInQuorum()) {
+        return report;
+      }
     }
-    MemberStatus status = dataDirectory.readStatus();
-    // A server that joined a quorum during the read may have changed the files.
-    return inQuorum.getAsBoolean() ? new InQuorum() : status;
+    return new MemberReport(new InQuorum(), peer.getEnsemble(), peer.isLeader(), config.zone());
   }
 }

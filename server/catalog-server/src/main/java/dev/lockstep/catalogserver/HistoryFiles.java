@@ -38,9 +38,10 @@ import org.slf4j.LoggerFactory;
 record HistoryFiles(Path root) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
   private static final String CATALOG_ID_FILE = "catalogId";
+  private static final String ENSEMBLE_FILE = "ensemble";
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final Pattern FILE_NAME =
-      Pattern.compile("(log|snapshot|epochLink)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId");
+      Pattern.compile("(log|snapshot|epochLink)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId|ensemble");
 
   List<Path> listFiles() throws IOException {
     if (!Files.isDirectory(getFileDirectory())) {
@@ -72,6 +73,7 @@ record HistoryFiles(Path root) {
       if (lastZxid < 0) {
         return Optional.empty();
       }
+      var _ = readEnsemble();
       // A crash can fall between a leader's snapshot and the update of the epoch files.
       long currentEpoch =
           Math.max(
@@ -110,6 +112,15 @@ record HistoryFiles(Path root) {
 
   void writeCatalogId(String catalogId) throws IOException {
     writeText(CATALOG_ID_FILE, catalogId);
+  }
+
+  /** Returns empty if the members have never changed. */
+  Optional<Ensemble> readEnsemble() throws IOException {
+    return Optional.of(readText(ENSEMBLE_FILE, "")).filter(text -> !text.isEmpty()).map(Ensemble::parse);
+  }
+
+  void writeEnsemble(Ensemble ensemble) throws IOException {
+    writeText(ENSEMBLE_FILE, ensemble.toText());
   }
 
   /** Hard-links the files into {@code target}, which a purge or a rename then cannot affect. */

@@ -1,5 +1,6 @@
 package dev.lockstep.catalogserver;
 
+import java.net.InetSocketAddress;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
@@ -22,6 +23,10 @@ public record MemberAddress(String host, int clientPort) {
     HostAndPort address = HostAndPort.fromString(text.strip());
     checkArgument(address.hasPort(), "catalog member '%s' is not of the form host:port", text);
     return new MemberAddress(address.getHost(), address.getPort());
+  }
+
+  InetSocketAddress getClientAddress() {
+    return InetSocketAddress.createUnresolved(host, clientPort);
   }
 
   int getQuorumPort() {

@@ -1,5 +1,6 @@
 package dev.lockstep.catalogserver;
 
+import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
@@ -53,34 +54,34 @@ final class StartupGuard {
     return waitReason;
   }
 
+  /** The id and the members with which a server starts. */
+  record Start(int id, Ensemble ensemble) {}
+
   /** Blocks until the member's server may start. */
-  void prepareDisk() throws IOException, InterruptedException {
+  Start prepareDisk() throws IOException, InterruptedException {
     while (true) {
-      List<MemberStatus> statuses = collectStatuses();
-      StartupPlan plan = choosePlan(statuses);
+      MemberSurvey survey = collectReports();
+      StartupPlan plan = choosePlan(survey);
       // The first round shows that every leader that counted this member's acknowledgements has
       // stopped. Only a later round is sure to show all that those leaders committed.
       boolean needsConfirmation = plan instanceof Adopt || plan instanceof Bootstrap;
-      if ((!needsConfirmation || statuses.equals(collectStatuses())) && executePlan(plan)) {
+      Optional<Start> start =
+          !needsConfirmation || survey.equals(collectReports()) ? executePlan(plan, survey) : Optional.empty();
+      if (start.isPresent()) {
         LOG.info("start-up guard passed: plan={}", plan);
         waitReason = "waiting for a leader";
-        return;
+        return start.get();
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /**
-   * Blocks until the running server has caught up, then registers its witness and records which
-   * catalog it belongs to.
-   */
-  void completeStartup() throws IOException, InterruptedException {
-    try (Catalog catalog = connect(List.of(config.getOwnAddress()))) {
+  /** Blocks until the running server has caught up, then records which catalog it belongs to. */
+  void completeStartup(int memberCount) throws IOException, InterruptedException {
+    try (Catalog catalog = connect(config, List.of(config.getOwnAddress()))) {
       Optional<Entry> catalogId = Optional.empty();
-      boolean isRegistered = false;
-      while (catalogId.isEmpty() || !isRegistered) {
+      while (catalogId.isEmpty()) {
         try {
-          isRegistered = WitnessRegistry.registerMember(catalog, config);
           catalogId = catalog.read(CATALOG_ID_PATH);
           if (catalogId.isEmpty()) {
             // Members race for this; the next read returns the winner's value.
@@ -92,23 +93,41 @@ final class StartupGuard {
           Thread.sleep(POLL_INTERVAL);
         }
       }
-      dataDirectory.completeStartup(
-          catalogId.get().value().toStringUtf8(), config.members().size());
+      dataDirectory.completeStartup(catalogId.get().value().toStringUtf8(), memberCount);
     }
   }
 
-  private List<MemberStatus> collectStatuses() throws IOException {
-    List<MemberStatus> statuses =
-        new ArrayList<>(
-            Futures.mapConcurrently(
-                getOtherIndexes(), guardClient::fetchStatus, Futures.VIRTUAL_THREADS));
-    statuses.add(config.memberIndex(), dataDirectory.readStatus());
-    return statuses;
+  private MemberSurvey collectReports() throws IOException {
+    MemberReport own = dataDirectory.readReport(config);
+    return MemberSurvey.collectReports(
+        config, own, member -> guardClient.fetchReport(member, own.ensemble()));
+  }
+
+  private StartupPlan choosePlan(MemberSurvey survey) throws IOException {
+    if (survey.statuses().contains(new InQuorum())) {
+      return new Rejoin();
+    }
+    int ownIndex = survey.members().indexOf(config.getOwnAddress());
+    if (ownIndex < 0) {
+      return new Wait("this address is not among the members %s, which have no quorum".formatted(survey.members()));
+    }
+    int memberCount = survey.members().size();
+    int previousCount = dataDirectory.findMemberCount().orElse(memberCount);
+    if (!survey.ensemble().isChanged() && previousCount != memberCount) {
+      return new Wait(
+          "the data directory belongs to a catalog of %d members, not %d; 'lockstep catalog-members' changes that number"
+              .formatted(previousCount, memberCount));
+    }
+    StartupPlan plan = chooseCheckedPlan(survey, ownIndex);
+    return plan instanceof Bootstrap && !CatalogServerConfig.MEMBER_COUNTS.contains(memberCount)
+        ? new Wait("a new catalog has 1, 3 or 5 members, not " + memberCount)
+        : plan;
   }
 
   /** A history of an earlier release counts as an empty disk if a majority contradicts it. */
-  private StartupPlan choosePlan(List<MemberStatus> statuses) throws IOException {
-    StartupPlan plan = StartupPlan.choosePlan(statuses, config.memberIndex());
+  private StartupPlan chooseCheckedPlan(MemberSurvey survey, int ownIndex) throws IOException {
+    List<MemberStatus> statuses = survey.statuses();
+    StartupPlan plan = StartupPlan.choosePlan(statuses, ownIndex);
     if (!(plan instanceof Adopt)
         || statuses.size() == 1
         || statuses.stream().noneMatch(status -> ((OutOfQuorum) status).mayHaveUndetectedGap())) {
@@ -116,7 +135,7 @@ final class StartupGuard {
     }
     List<MemberStatus> checkedStatuses = new ArrayList<>(statuses);
     try {
-      for (int index : findDivergentMembers(statuses)) {
+      for (int index : findDivergentMembers(survey)) {
         LOG.error(
             "the history of member {} differs from the majority's and counts as an empty disk",
             index);
@@ -125,10 +144,11 @@ final class StartupGuard {
     } catch (HistoryDownloadException e) {
       return new Wait("cannot compare the histories of the members: " + e.getCause());
     }
-    return StartupPlan.choosePlan(checkedStatuses, config.memberIndex());
+    return StartupPlan.choosePlan(checkedStatuses, ownIndex);
   }
 
-  private Set<Integer> findDivergentMembers(List<MemberStatus> statuses) throws IOException {
+  private Set<Integer> findDivergentMembers(MemberSurvey survey) throws IOException {
+    List<MemberStatus> statuses = survey.statuses();
     Path root = dataDirectory.createScratchDirectory().root();
     try {
       Map<Integer, HistoryFiles> copies = new HashMap<>();
@@ -136,7 +156,7 @@ final class StartupGuard {
       for (int index = 0; index < statuses.size(); index++) {
         Optional<History> history = ((OutOfQuorum) statuses.get(index)).history();
         if (history.isPresent()) {
-          copies.put(index, copyHistory(index, root.resolve(Integer.toString(index))));
+          copies.put(index, copyHistory(survey.members().get(index), root.resolve(Integer.toString(index))));
           lastZxids.put(index, history.get().lastZxid());
         }
       }
@@ -146,13 +166,13 @@ final class StartupGuard {
     }
   }
 
-  private HistoryFiles copyHistory(int memberIndex, Path target) throws HistoryDownloadException {
+  private HistoryFiles copyHistory(MemberAddress member, Path target) throws HistoryDownloadException {
     HistoryFiles copy = new HistoryFiles(target);
     try {
-      if (memberIndex == config.memberIndex()) {
+      if (member.equals(config.getOwnAddress())) {
         dataDirectory.linkHistoryInto(copy);
       } else {
-        guardClient.downloadHistory(memberIndex, copy);
+        guardClient.downloadHistory(member, copy);
       }
       return copy;
     } catch (IOException e) {
@@ -160,32 +180,61 @@ final class StartupGuard {
     }
   }
 
-  private boolean executePlan(StartupPlan plan) throws IOException {
+  private Optional<Start> executePlan(StartupPlan plan, MemberSurvey survey) throws IOException {
     return switch (plan) {
-      case Rejoin _ -> prepareRejoin();
-      case Bootstrap _ -> writeInitialHistory();
-      case Adopt adopt -> adoptHistory(adopt);
+      case Rejoin _ -> prepareRejoin(survey);
+      case Bootstrap _ -> {
+        writeInitialHistory();
+        yield Optional.of(new Start(config.memberIndex(), survey.ensemble()));
+      }
+      case Adopt adopt -> {
+        if (!adoptHistory(adopt, survey.members().get(adopt.sourceIndex()))) {
+          yield Optional.empty();
+        }
+        // An equally advanced history may not have seen the commit of the last change.
+        if (survey.ensemble().isChanged()) {
+          dataDirectory.getCurrent().writeEnsemble(survey.ensemble());
+        }
+        yield createStart(survey.ensemble().listPossibleVoters(), survey.ensemble());
+      }
       case Wait(String reason) -> {
         reportWait(reason);
-        yield false;
+        yield Optional.empty();
       }
     };
   }
 
-  private boolean prepareRejoin() throws IOException {
-    // A linearizable read commits a write. This member is stopped, so a majority without it then
-    // holds everything that it may have forgotten.
-    try (Catalog others = connect(getOtherIndexes().stream().map(config.members()::get).toList())) {
-      others.read(CATALOG_ID_PATH);
-    } catch (LockstepException e) {
-      reportWait("the other members have not committed a write: " + e.getMessage());
-      return false;
-    }
-    dataDirectory.retireHistory();
-    return true;
+  private Optional<Start> createStart(MemberList known, Ensemble ensemble) {
+    return known.findId(config.getOwnAddress()).map(id -> new Start(id, ensemble));
   }
 
-  private boolean writeInitialHistory() throws IOException {
+  private Optional<Start> prepareRejoin(MemberSurvey survey) throws IOException {
+    List<MemberAddress> others = new ArrayList<>(survey.members());
+    others.remove(config.getOwnAddress());
+    MemberList voters = survey.ensemble().listPossibleVoters();
+    Optional<MemberRegistry> registry;
+    // A linearizable read commits a write. This member is stopped, so a majority without it then
+    // holds everything that it may have forgotten.
+    try (Catalog catalog = connect(config, others)) {
+      registry = MemberRegistry.readLatest(catalog);
+    } catch (LockstepException e) {
+      reportWait("the other members have not committed a write: " + e.getMessage());
+      return Optional.empty();
+    }
+    Optional<Start> start =
+        createStart(voters, survey.ensemble())
+            .or(() -> registry.flatMap(found -> createStart(found.known(), survey.ensemble())));
+    if (start.isEmpty()) {
+      reportWait(
+          "this address is not among the members %s; run 'lockstep catalog-members --add %s'"
+              .formatted(others, config.getOwnAddress()));
+      return Optional.empty();
+    }
+    dataDirectory.retireHistory();
+    return start;
+  }
+
+  private void writeInitialHistory() throws IOException {
     if (dataDirectory.readHistory().isEmpty()) {
       dataDirectory.replaceHistory(
           target -> {
@@ -193,13 +242,12 @@ final class StartupGuard {
             target.syncAll();
           });
     }
-    return true;
   }
 
-  private boolean adoptHistory(Adopt plan) throws IOException {
-    if (plan.sourceIndex() != config.memberIndex()) {
+  private boolean adoptHistory(Adopt plan, MemberAddress source) throws IOException {
+    if (!source.equals(config.getOwnAddress())) {
       try {
-        dataDirectory.replaceHistory(target -> downloadHistory(plan, target));
+        dataDirectory.replaceHistory(target -> downloadHistory(plan, source, target));
       } catch (HistoryDownloadException e) {
         reportWait("cannot copy from member %d: %s".formatted(plan.sourceIndex(), e.getCause()));
         return false;
@@ -209,9 +257,9 @@ final class StartupGuard {
     return true;
   }
 
-  private void downloadHistory(Adopt plan, HistoryFiles target) throws IOException {
+  private void downloadHistory(Adopt plan, MemberAddress source, HistoryFiles target) throws IOException {
     try {
-      guardClient.downloadHistory(plan.sourceIndex(), target);
+      guardClient.downloadHistory(source, target);
       Optional<History> history = target.loadHistory();
       if (history.isEmpty() || History.ELECTION_ORDER.compare(history.get(), plan.history()) != 0) {
         throw new IOException("received %s, expected %s".formatted(history, plan.history()));
@@ -223,18 +271,11 @@ final class StartupGuard {
     target.syncAll();
   }
 
-  private Catalog connect(List<MemberAddress> servers) {
+  static Catalog connect(CatalogServerConfig config, List<MemberAddress> servers) {
     return ZooKeeperCatalog.connect(
         config
             .createClientConfig(servers, CHROOT)
             .withTimeouts(BARRIER_TIMEOUT.multipliedBy(2), BARRIER_TIMEOUT));
-  }
-
-  private List<Integer> getOtherIndexes() {
-    return IntStream.range(0, config.members().size())
-        .filter(index -> index != config.memberIndex())
-        .boxed()
-        .toList();
   }
 
   private void reportWait(String reason) {

@@ -1,5 +1,9 @@
 package dev.lockstep.catalogserver;
 
+import com.google.common.primitives.Ints;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
@@ -37,89 +41,83 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
 
   private final ZooKeeperCatalog catalog;
   private final ZooKeeperCatalogConfig config;
-  private final SocketFactory socketFactory;
-  private final List<Link> links;
+  private final GuardClient.SocketSource sockets;
+  private final Map<Integer, Link> linksById = new ConcurrentHashMap<>();
   private final Signal connected = new Signal(SCHEDULER);
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  private volatile @Nullable MemberRegistry registry;
 
   /** The caller keeps ownership of {@code catalog}, which was opened with {@code config}. */
   public WitnessClient(ZooKeeperCatalog catalog, ZooKeeperCatalogConfig config) {
     this.catalog = catalog;
     this.config = config;
-    this.socketFactory =
-        config.tls() == null
-            ? SocketFactory.getDefault()
-            : PemFiles.createClientSslContext(config.tls().trustedCertificate()).getSocketFactory();
-    this.links =
-        IntStream.range(0, Collections.max(CatalogServerConfig.MEMBER_COUNTS))
-            .mapToObj(Link::new)
-            .toList();
+    this.sockets = GuardClient.createSocketSource(config);
   }
 
   @Override
-  public int discoverWitnesses() {
-    int memberCount = WitnessRegistry.findMembers(catalog, 0).map(List::size).orElse(0);
-    List<Link> memberLinks = links.subList(0, memberCount);
-    memberLinks.forEach(Link::startOnce);
+  public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+    List<Integer> ids = refreshRegistry().map(found -> found.members().listIds()).orElse(currentIds);
+    List<Link> addedLinks = ids.stream().filter(id -> !currentIds.contains(id)).map(this::getLink).toList();
     return connected.waitUntil(
-            () -> memberLinks.stream().allMatch(link -> link.connection != null),
+            () -> addedLinks.stream().allMatch(link -> link.connection != null),
             GuardProtocol.HANDSHAKE_TIMEOUT)
-        ? memberCount
-        : 0;
+        ? ids
+        : currentIds;
   }
 
   @Override
-  public CompletableFuture<byte[]> sendRequest(int witnessIndex, byte[] request) {
-    Link link = links.get(witnessIndex);
+  public CompletableFuture<byte[]> sendRequest(int witnessId, byte[] request) {
+    Link link = getLink(witnessId);
     WitnessConnection connection = link.connection;
-    if (connection != null) {
-      return connection.sendRequest(request);
-    }
-    link.startOnce();
-    return CompletableFuture.failedFuture(link.failure);
+    return connection == null
+        ? CompletableFuture.failedFuture(link.failure)
+        : connection.sendRequest(request);
   }
 
   @Override
   public void close() {
     closed.complete(true);
-    links.forEach(Link::closeSocket);
+    linksById.values().forEach(Link::closeSocket);
   }
 
-  private Socket createSocket() throws IOException {
-    Socket socket = socketFactory.createSocket();
-    if (socket instanceof SSLSocket tlsSocket) {
-      SSLParameters parameters = tlsSocket.getSSLParameters();
-      parameters.setEndpointIdentificationAlgorithm("HTTPS");
-      tlsSocket.setSSLParameters(parameters);
-    }
-    return socket;
+  private Link getLink(int witnessId) {
+    Link link = linksById.get(witnessId);
+    return link != null ? link : linksById.computeIfAbsent(witnessId, this::startLink);
+  }
+
+  private Link startLink(int witnessId) {
+    Link link = new Link(witnessId);
+    Thread.ofPlatform().name("witness-" + witnessId).daemon().start(link::runConnections);
+    return link;
+  }
+
+  /** Also points the catalog's client to members that have replaced the configured ones. */
+  private Optional<MemberRegistry> refreshRegistry() {
+    Optional<MemberRegistry> latest = MemberRegistry.readStale(catalog);
+    latest.ifPresent(found -> registry = found);
+    latest
+        .filter(MemberRegistry::haveMembersChanged)
+        .ifPresent(found -> catalog.setServers(found.members().listClientAddresses()));
+    return latest;
   }
 
   /** The successive connections to one witness, and the thread that opens and reads them. */
   private final class Link {
-    private final int witnessIndex;
-    private final AtomicBoolean started = new AtomicBoolean();
+    private final int witnessId;
     private volatile @Nullable Socket socket;
     private volatile @Nullable WitnessConnection connection;
     private volatile IOException failure = new IOException("the witness is not connected yet");
-    private List<MemberAddress> members = List.of();
     private int failureCount;
 
-    Link(int witnessIndex) {
-      this.witnessIndex = witnessIndex;
-    }
-
-    void startOnce() {
-      if (started.compareAndSet(false, true)) {
-        Thread.ofPlatform().name("witness-" + witnessIndex).daemon().start(this::runConnections);
-      }
+    Link(int witnessId) {
+      this.witnessId = witnessId;
     }
 
     void closeSocket() {
       try (Socket _ = socket) {
         connection = null;
       } catch (IOException e) {
-        LOG.debug("cannot close the connection to witness={}", witnessIndex, e);
+        LOG.debug("cannot close the connection to witness={}", witnessId, e);
       }
     }
 
@@ -133,12 +131,19 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
         } finally {
           closeSocket();
         }
-      } while (!SCHEDULER.waitFor(closed, BACKOFF.getDelay(failureCount, SCHEDULER.getRandom())));
+      } while (!SCHEDULER.waitFor(closed, BACKOFF.getDelay(failureCount, SCHEDULER.getRandom())) && !isRemoved());
+      // A further request starts another link.
+      linksById.remove(witnessId);
+    }
+
+    private boolean isRemoved() {
+      MemberRegistry known = registry;
+      return known != null && !known.members().addressesById().containsKey(witnessId);
     }
 
     private void runConnection() throws IOException {
-      refreshMembers();
-      Socket opened = createSocket();
+      MemberAddress address = findAddress();
+      Socket opened = sockets.createSocket();
       socket = opened;
       if (closed.isDone()) {
         return;
@@ -147,10 +152,10 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
       try (MemberAuthentication authentication =
           new MemberAuthentication(Objects.requireNonNullElse(config.secret(), ""))) {
         input =
-            GuardClient.sendRequest(
-                opened, authentication, members, witnessIndex, GuardProtocol.OPEN_WITNESS);
+new GuardClient(sockets, authentication).sendRequest(opened, address, GuardProtocol.OPEN_WITNESS).input();
       }
       WitnessConnection established = new WitnessConnection(opened, input);
+      opened.getOutputStream().write(Ints.toByteArray(witnessId));
       WitnessFrames.writeFrame(opened.getOutputStream(), config.chroot().getBytes(UTF_8));
       var _ = WitnessFrames.readFrame(input);
       LOG.info("connected to witness={}", opened.getRemoteSocketAddress());
@@ -161,21 +166,22 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
     }
 
     /** A member may have moved. The known addresses stay in use while the catalog is down. */
-    private void refreshMembers() throws IOException {
+    private MemberAddress findAddress() throws IOException {
       try {
-        members =
-            WitnessRegistry.findMembers(catalog, witnessIndex)
-                .orElseThrow(() -> new IOException("the catalog member has no witness"));
+        var _ = refreshRegistry();
       } catch (LockstepException e) {
-        if (members.isEmpty()) {
-          throw e;
-        }
+        LOG.debug("cannot read the members", e);
       }
+      return findKnownAddress().orElseThrow(() -> new IOException("its address is not known"));
+    }
+
+    private Optional<MemberAddress> findKnownAddress() {
+      return Optional.ofNullable(registry).map(found -> found.known().addressesById().get(witnessId));
     }
 
     private void recordFailure(Exception cause) {
-      Object witness =
-          members.isEmpty() ? witnessIndex : members.get(witnessIndex).getGuardAddress();
+      String witness =
+          findKnownAddress().map(address -> address.getGuardAddress().toString()).orElse(Integer.toString(witnessId));
       failure = new IOException("cannot reach witness=%s: %s".formatted(witness, cause), cause);
       if (failureCount++ == 0 && !closed.isDone()) {
         LOG.warn("{}", failure.getMessage());

@@ -36,11 +36,24 @@ final class WitnessServer implements AutoCloseable {
 
   // Guarded by this.
   private final Map<String, Witness> witnessesByChroot = new HashMap<>();
-  private final List<Catalog> catalogs = new ArrayList<>();
+  private final List<ZooKeeperCatalog> catalogs = new ArrayList<>();
+  private int id = -1;
+  private List<MemberAddress> members = List.of();
   private boolean closed;
 
   WitnessServer(CatalogServerConfig config) {
     this.config = config;
+  }
+
+  /** Until this call, the member does not know which witness it is, and refuses connections. */
+  synchronized void start(int memberId, MemberList memberList) {
+    id = memberId;
+    setMembers(memberList);
+  }
+
+  synchronized void setMembers(MemberList memberList) {
+    members = memberList.listAddresses();
+    catalogs.forEach(catalog -> catalog.setServers(memberList.listClientAddresses()));
   }
 
   /** Takes ownership of an authenticated connection. */
@@ -64,7 +77,7 @@ final class WitnessServer implements AutoCloseable {
     try (socket) {
       socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
       OutputStream output = socket.getOutputStream();
-      Witness witness = getWitness(new String(WitnessFrames.readFrame(input), UTF_8));
+      Witness witness = getWitness(input.readInt(), new String(WitnessFrames.readFrame(input), UTF_8));
       WitnessFrames.writeFrame(output, WitnessFrames.EMPTY);
       while (true) {
         byte[] request = WitnessFrames.readFrame(input);
@@ -78,7 +91,10 @@ final class WitnessServer implements AutoCloseable {
     }
   }
 
-  private synchronized Witness getWitness(String chroot) throws IOException {
+  private synchronized Witness getWitness(int expectedId, String chroot) throws IOException {
+    if (expectedId != id) {
+      throw new IOException("the member has id=%d, not %d".formatted(id, expectedId));
+    }
     if (closed) {
       throw new IOException("the member is stopping");
     }
@@ -86,7 +102,7 @@ final class WitnessServer implements AutoCloseable {
         chroot,
         _ -> {
           catalogs.add(
-              ZooKeeperCatalog.connect(config.createClientConfig(config.members(), chroot)));
+              ZooKeeperCatalog.connect(config.createClientConfig(members, chroot)));
           return new Witness(
               catalogs.getLast(), new SecureRandom().nextLong(), MonotonicClock.SYSTEM);
         });

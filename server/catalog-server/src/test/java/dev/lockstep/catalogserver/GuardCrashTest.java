@@ -1,5 +1,7 @@
 package dev.lockstep.catalogserver;
 
+import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.commit.runtime.SlownessDetector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -104,13 +106,20 @@ final class GuardCrashTest extends EnsembleTest {
     CatalogServerConfig config = ensemble.getConfig(memberIndex);
     DataDirectory dataDirectory = new DataDirectory(config.dataDirectory(), _ -> {});
     dataDirectory.recover();
+    MemberSecurity security = new MemberSecurity(config);
+    EmbeddedPeer peer = new EmbeddedPeer();
     GuardServer guard =
         new GuardServer(
             config,
-            new MemberSecurity(config),
+            security,
             dataDirectory,
-            () -> false,
-            new WitnessServer(config));
+            peer,
+            new WitnessServer(config),
+            new MemberProbes(
+                new GuardClient(security::createSocket, security.getAuthentication()),
+                new SlownessDetector(MonotonicClock.SYSTEM),
+                () -> false),
+            new MemberChanges(config, peer));
     guard.start();
     return guard;
   }

@@ -18,26 +18,31 @@ final class LoopbackEnsemble implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int SPARE_COUNT = 4;
+
   private final List<CatalogServerConfig> configs;
+  private final int memberCount;
   private final Map<Integer, CatalogServer> runningMembers = new TreeMap<>();
 
-  /** Configures the members, each with a subdirectory of {@code directory}, but starts none. */
+  /** Configures the members, each with a subdirectory of {@code directory}, but starts none.
+   * The next indexes are those of processes that can be added. */
   LoopbackEnsemble(Path directory, int memberCount, @Nullable TlsFiles tls) {
     int basePort =
         LoopbackPorts.findBasePort(
-            IntStream.range(0, memberCount * MemberAddress.PORT_COUNT).boxed().toList(),
+            IntStream.range(0, (memberCount + SPARE_COUNT) * MemberAddress.PORT_COUNT).boxed().toList(),
             new Random());
     List<MemberAddress> members =
-        IntStream.range(0, memberCount)
+        IntStream.range(0, memberCount + SPARE_COUNT)
             .mapToObj(index -> new MemberAddress(HOST, basePort + index * MemberAddress.PORT_COUNT))
             .toList();
+    this.memberCount = memberCount;
     String secret = UUID.randomUUID().toString();
     configs =
-        IntStream.range(0, memberCount)
+        IntStream.range(0, members.size())
             .mapToObj(
                 index ->
                     new CatalogServerConfig(
-                        members,
+                        members.subList(0, Math.max(memberCount, index + 1)),
                         index,
                         HOST,
                         directory.resolve("catalog-" + index),
@@ -78,7 +83,7 @@ final class LoopbackEnsemble implements AutoCloseable {
 
   /** Starts the stopped members and waits until all are ready. */
   void startAll() throws InterruptedException {
-    IntStream.range(0, configs.size()).forEach(this::startMember);
+    IntStream.range(0, memberCount).forEach(this::startMember);
     for (CatalogServer member : runningMembers.values()) {
       member.awaitReady(READY_TIMEOUT);
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-/** The root entry fixes the number of witnesses, so the number of members must not change. */
+/** A different option {@code members} would count other majorities, so it changes nothing. */
 final class MemberCountTest extends EnsembleTest {
   @Test
   void refusesAnotherMemberCountAndKeepsItsData() throws Exception {
@@ -14,8 +14,7 @@ final class MemberCountTest extends EnsembleTest {
 
     for (int memberCount : new int[] {1, 5}) {
       try (LoopbackEnsemble resized = new LoopbackEnsemble(directory, memberCount, null)) {
-        assertThatThrownBy(() -> resized.startMember(0))
-            .hasMessageContainingAll("catalog of 3 members", "catalog restore");
+        assertWaits(resized.startMember(0), "catalog of 3 members");
       }
     }
 

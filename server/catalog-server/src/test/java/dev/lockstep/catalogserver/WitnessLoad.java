@@ -40,7 +40,7 @@ final class WitnessLoad {
     WitnessLoad load = new WitnessLoad();
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       WitnessClient client = new WitnessClient(sequencer.catalog(), config);
-      var _ = client.discoverWitnesses();
+      var _ = client.discoverWitnesses(List.of());
       load.nodes.add(
           new WitnessQuorum(
               client, new NodeFetcher(store::getRange), store, SystemScheduler.INSTANCE));

@@ -70,7 +70,7 @@ final class WitnessTest extends EnsembleTest {
 
   static int discoverWitnesses(ZooKeeperCatalog catalog, ZooKeeperCatalogConfig config) {
     try (WitnessClient client = new WitnessClient(catalog, config)) {
-      return client.discoverWitnesses();
+      return client.discoverWitnesses(List.of()).size();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.role.CatalogMembersCommand;
 import dev.lockstep.cli.client.BackupCommand;
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
@@ -89,6 +90,7 @@ public final class LockstepCommand {
           CatalogCommand.class,
           StoreCommand.class,
           StoreMembersCommand.class,
+          CatalogMembersCommand.class,
           PrepareCommand.class);
 
   private LockstepCommand() {}

@@ -29,6 +29,7 @@ public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(22);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MEAN_RESTORE_CHECK_GAP = Duration.ofSeconds(12);
+  private static final Duration MEAN_MEMBER_CHANGE_GAP = Duration.ofSeconds(4);
   private static final int READS_PER_SWAP = 6;
   private static final Duration SWAP_READ_INTERVAL = Duration.ofMillis(12);
 
@@ -102,6 +103,9 @@ public final class Simulation {
     startLoad(Duration.ofMillis(250), reader::readAfterQueueing);
     startLoad(Duration.ofMillis(700), reader::createPin);
     world.observer().setSwapListener(version -> controller.execute(() -> raceSwap(version)));
+    if (controller.getRandom().nextInt(3) == 0) {
+      startArrivals(MEAN_MEMBER_CHANGE_GAP, () -> world.witnesses().changeMembers(controller.getRandom()));
+    }
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());
     startArrivals(MEAN_RESTORE_CHECK_GAP, () -> restore.checkRestore(adapter, controller));
     controller.sleep(FAULT_PHASE);

@@ -262,6 +262,18 @@ enum WitnessBug implements NodeAdapter {
     }
   },
 
+  /** After a change of the members, it tells only the new witnesses. */
+  FORGETS_PREVIOUS_WITNESSES(Promise.FRESHNESS) {
+    @Override
+    public WitnessTransport adaptWitnesses(WitnessTransport witnesses, Scheduler scheduler) {
+      return new InterceptedWitnesses(
+          witnesses,
+          (id, request) ->
+              request.getPointer().isEmpty() || witnesses.discoverWitnesses(List.of()).contains(id)
+                  ? witnesses.sendRequest(id, request.toByteArray())
+                  : CompletableFuture.completedFuture(new byte[0]));
+    }
+  },
   /** A new sequencer starts as one of the previous release would: without the witness set. */
   SEQUENCES_WITHOUT_WITNESS_SET(Promise.FRESHNESS) {
     @Override
@@ -274,9 +286,9 @@ enum WitnessBug implements NodeAdapter {
       return new InterceptedWitnesses(
           witnesses, (index, request) -> witnesses.sendRequest(index, request.toByteArray())) {
         @Override
-        public int discoverWitnesses() {
+        public List<Integer> discoverWitnesses(List<Integer> currentIds) {
           scheduler.sleep(Duration.ofSeconds(2));
-          return super.discoverWitnesses();
+          return super.discoverWitnesses(currentIds);
         }
       };
     }
@@ -379,8 +391,8 @@ enum WitnessBug implements NodeAdapter {
     }
 
     @Override
-    public int discoverWitnesses() {
-      return delegate.discoverWitnesses();
+    public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+      return delegate.discoverWitnesses(currentIds);
     }
 
     @Override

@@ -198,7 +198,7 @@ public final class ClusterHttpClient implements AutoCloseable {
         return null;
       }
       HttpResponse<InputStream> response = tryNode(replica, ReplicaDirectory.HEALTH_TIMEOUT);
-      if (failure instanceof IOException) {
+      if (failure instanceof IOException || (response != null && isFromImpairedNode(response))) {
         replicas.recordFailure(replica);
       } else if (response == null) {
         sleep(retryAfter);
@@ -212,7 +212,7 @@ public final class ClusterHttpClient implements AutoCloseable {
         int index = selectNodeIndex();
         HttpResponse<InputStream> response = tryNode(urls.get(index), policy.healthTimeout);
         if (response != null) {
-          if (response.headers().firstValue("Lockstep-Node-Impaired").isPresent()) {
+          if (isFromImpairedNode(response)) {
             nodeIndex.compareAndSet(index, (index + 1) % urls.size());
           }
           return response;
@@ -321,6 +321,10 @@ public final class ClusterHttpClient implements AutoCloseable {
               error)
           : error;
     }
+  }
+
+  private static boolean isFromImpairedNode(HttpResponse<?> response) {
+    return response.headers().firstValue("Lockstep-Node-Impaired").isPresent();
   }
 
   private static LockstepException readError(HttpResponse<InputStream> response)

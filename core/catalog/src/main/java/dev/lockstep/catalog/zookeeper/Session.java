@@ -1,5 +1,6 @@
 package dev.lockstep.catalog.zookeeper;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -55,6 +56,7 @@ final class Session {
   private final Initializer initializer;
   private final Runnable onSessionReplaced;
   private final Thread thread;
+  private volatile List<InetSocketAddress> servers;
 
   // Only the session thread uses these.
   private SessionCredentials credentials = SessionCredentials.NEW_SESSION;
@@ -74,6 +76,7 @@ final class Session {
       Initializer initializer,
       Runnable onSessionReplaced) {
     this.config = config;
+    this.servers = config.servers();
     this.clock = clock;
     this.random = random;
     this.initializer = initializer;
@@ -83,6 +86,10 @@ final class Session {
 
   void start() {
     thread.start();
+  }
+
+  void setServers(List<InetSocketAddress> newServers) {
+    servers = List.copyOf(newServers);
   }
 
   /** Returns a connection that has not failed, waiting for one until {@code deadlineNanos}. */
@@ -121,11 +128,12 @@ final class Session {
   }
 
   private void runConnectionLoop() {
-    int serverCount = config.servers().size();
-    int serverIndex = random.nextInt(serverCount);
+    int serverIndex = random.nextInt(servers.size());
     int failureCount = 0;
     try {
       while (!isClosed()) {
+        List<InetSocketAddress> currentServers = servers;
+        int serverCount = currentServers.size();
         int roundCount = failureCount / serverCount;
         int increaseCount =
             Math.max(
@@ -135,7 +143,7 @@ final class Session {
                 ? FIRST_RESUME_TIMEOUT
                 : Comparators.min(
                     HANDSHAKE_TIMEOUT.multipliedBy(increaseCount + 1), MAX_HANDSHAKE_TIMEOUT);
-        if (serveConnection(config.servers().get(serverIndex), timeout)) {
+        if (serveConnection(currentServers.get(serverIndex % serverCount), timeout)) {
           failureCount = 0;
         } else if (++failureCount % serverCount == 0) {
           Thread.sleep(RECONNECT_BACKOFF.getDelay(roundCount, random));

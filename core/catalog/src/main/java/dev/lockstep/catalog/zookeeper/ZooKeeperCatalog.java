@@ -1,5 +1,6 @@
 package dev.lockstep.catalog.zookeeper;
 
+import java.net.InetSocketAddress;
 import com.google.common.base.Throwables;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.CatalogPaths;
@@ -62,6 +63,11 @@ public final class ZooKeeperCatalog implements Catalog {
     ZooKeeperCatalog catalog = new ZooKeeperCatalog(config);
     catalog.session.start();
     return catalog;
+  }
+
+  /** Replaces the configured servers, for the next connections. */
+  public void setServers(List<InetSocketAddress> servers) {
+    session.setServers(servers);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import java.util.Objects;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -49,7 +50,7 @@ public final class Publisher {
   public static final int MAX_INTENTS_PER_TRANSACTION = 1024;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(1);
 
   private final SequencerContext context;
   private final TermFence fence;
@@ -195,19 +196,23 @@ public final class Publisher {
     }
   }
 
-  /** Blocks until the term ends, or the next root swap will name the witnesses. */
-  void enableWitnesses() {
-    while (witnesses == null && !fence.hasEnded()) {
+  /**
+   * Makes the root entry name the catalog's current witnesses. Call it after the first publication.
+   * Blocks until the term ends.
+   */
+  void followWitnesses() {
+    do {
       try {
-        witnesses = context.witnesses().discoverWitnesses().orElse(null);
+        if (!hasNewWitnesses()) {
+          witnesses = context.witnesses().planWitnesses(witnesses);
+        }
       } catch (LockstepException e) {
         LOG.debug("cannot discover the witnesses", e);
       }
-      if (witnesses == null) {
-        fence.waitForEnd(DISCOVERY_INTERVAL);
+      if (hasNewWitnesses()) {
+        changed.wakeWaiters();
       }
-    }
-    changed.wakeWaiters();
+    } while (!fence.waitForEnd(DISCOVERY_INTERVAL));
   }
 
   /** Blocks until the term ends. */
@@ -231,7 +236,7 @@ public final class Publisher {
   }
 
   private boolean hasNewWitnesses() {
-    return witnesses != null && published.witnesses() == null;
+    return !Objects.equals(witnesses, published.witnesses());
   }
 
   private synchronized List<Pending> listPublishable() {

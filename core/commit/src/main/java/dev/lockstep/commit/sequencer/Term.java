@@ -161,7 +161,7 @@ final class Term {
     fence.startDedicatedTask("the serial section", serial::runBatches);
     recovery.resolveInheritedIntents();
     fence.startDedicatedTask("the recovery scan", recovery::runScans);
-    fence.startTask("witness discovery", publisher::enableWitnesses);
+    fence.startTask("witness discovery", publisher::followWitnesses);
     return term;
   }
 

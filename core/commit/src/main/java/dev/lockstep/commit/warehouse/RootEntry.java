@@ -44,11 +44,19 @@ public record RootEntry(
     WitnessSetRecord record = Messages.parse(WitnessSetRecord.parser(), entry.value());
     return new RootEntry(
         RootPointer.fromBytes(entry.value()),
-        record.getWitnessCount() == 0
-            ? null
-            : new WitnessSet(record.getIncarnation(), record.getWitnessCount()),
+        parseWitnesses(record),
         WritePosition.parseList(record.getStorePositions()),
         entry.revision());
+  }
+
+  private static @Nullable WitnessSet parseWitnesses(WitnessSetRecord record) {
+    if (record.getWitnessIdsCount() > 0) {
+      return new WitnessSet(
+          record.getIncarnation(), record.getWitnessIdsList(), record.getPreviousWitnessIdsList());
+    }
+    return record.getWitnessCount() == 0
+        ? null
+        : new WitnessSet(record.getIncarnation(), record.getWitnessCount());
   }
 
   /** Returns false while an earlier release can still open the warehouse. */
@@ -84,7 +92,7 @@ public record RootEntry(
     if (nextWitnesses != null) {
       record
           .setIncarnation(nextWitnesses.incarnation())
-          .setWitnessCount(nextWitnesses.witnessCount());
+          .setWitnessCount(nextWitnesses.ids().size()).addAllWitnessIds(nextWitnesses.ids()).addAllPreviousWitnessIds(nextWitnesses.previousIds());
     }
     return next.toBytes().concat(record.build().toByteString());
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.witness;
 
+import java.util.List;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.common.MonotonicClock;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +14,12 @@ public final class LocalWitness implements WitnessTransport {
   }
 
   @Override
-  public int discoverWitnesses() {
-    return 1;
+  public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+    return List.of(0);
   }
 
   @Override
-  public CompletableFuture<byte[]> sendRequest(int witnessIndex, byte[] request) {
+  public CompletableFuture<byte[]> sendRequest(int witnessId, byte[] request) {
     return CompletableFuture.completedFuture(witness.handleRequest(request));
   }
 }

@@ -25,6 +25,19 @@ public final class PendingRead<T> {
     return result.get();
   }
 
+  /** Returns a read that takes its result from {@code fallback} if the witnesses have changed. */
+  public PendingRead<T> orIfObsolete(Supplier<T> fallback) {
+    return new PendingRead<>(
+        firstRound,
+        () -> {
+          try {
+            return result.get();
+          } catch (ObsoleteWitnessesException _) {
+            return fallback.get();
+          }
+        });
+  }
+
   public <R> PendingRead<R> mapResult(Function<T, R> mapper) {
     return new PendingRead<>(firstRound, () -> mapper.apply(result.get()));
   }

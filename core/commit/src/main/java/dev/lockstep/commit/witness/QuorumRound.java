@@ -28,7 +28,7 @@ final class QuorumRound {
 
   record Failed(String cause) implements Result {}
 
-  /** The catalog has been restored since the witness set was read. */
+  /** The catalog has been restored, or has got other witnesses, since the set was read. */
   record Obsolete() implements Result {}
 
   private static final Comparator<WitnessResponse> BY_SEQUENCE =
@@ -76,8 +76,8 @@ final class QuorumRound {
 
   private CompletableFuture<Result> sendRequests(WitnessRequest.Builder request) {
     byte[] encoded = request.setIncarnation(witnesses.incarnation()).build().toByteArray();
-    for (int index = 0; index < witnesses.witnessCount(); index++) {
-      var _ = transport.sendRequest(index, encoded).whenComplete(this::handleCompletion);
+    for (int id : witnesses.ids()) {
+      var _ = transport.sendRequest(id, encoded).whenComplete(this::handleCompletion);
     }
     return result;
   }
@@ -91,7 +91,7 @@ final class QuorumRound {
   }
 
   private void handleFailure(String cause) {
-    if (failureCount.incrementAndGet() > witnesses.witnessCount() - witnesses.getMajority()) {
+    if (failureCount.incrementAndGet() > witnesses.ids().size() - witnesses.getMajority()) {
       result.complete(new Failed(cause));
     }
   }

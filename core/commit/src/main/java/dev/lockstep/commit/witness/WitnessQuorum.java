@@ -1,5 +1,6 @@
 package dev.lockstep.commit.witness;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.lockstep.commit.proto.DatasetReference;
 import dev.lockstep.commit.proto.PackDelta;
 import dev.lockstep.commit.proto.PublishedDatasets;
@@ -63,7 +64,7 @@ public final class WitnessQuorum {
   private final SharedReads sharedReads;
   private final Semaphore refillPermits = new Semaphore(MAX_CONCURRENT_REFILLS);
   private final CompletableFuture<Boolean> activation = new CompletableFuture<>();
-  private volatile @Nullable WitnessSet activeSet;
+  private final AtomicReference<@Nullable WitnessSet> activeSet = new AtomicReference<>();
 
   public WitnessQuorum(
       WitnessTransport transport, NodeReader nodeReader, ObjectStore store, Scheduler scheduler) {
@@ -77,7 +78,7 @@ public final class WitnessQuorum {
 
   /** Returns whether this node has seen a root entry that names witnesses. */
   public boolean isActive() {
-    return activeSet != null;
+    return activeSet.get() != null;
   }
 
   /** Returns a future that completes when {@link #isActive} first holds. */
@@ -85,12 +86,21 @@ public final class WitnessQuorum {
     return activation;
   }
 
-  /** Returns a new incarnation, if the catalog has witnesses and this node reaches them all. */
-  public Optional<WitnessSet> discoverWitnesses() {
-    int witnessCount = transport.discoverWitnesses();
-    return witnessCount == 0
-        ? Optional.empty()
-        : Optional.of(new WitnessSet(scheduler.getRandom().nextLong(), witnessCount));
+  /**
+   * Returns the set for the next root swap. A change takes two swaps: one that names the previous
+   * witnesses too, and one that omits them.
+   *
+   * @param revealed the set of a root that {@link #revealPointer} has returned
+   */
+  public @Nullable WitnessSet planWitnesses(@Nullable WitnessSet revealed) {
+    if (revealed != null && !revealed.previousIds().isEmpty()) {
+      return revealed.withoutPrevious();
+    }
+    List<Integer> currentIds = revealed == null ? List.of() : revealed.ids();
+    List<Integer> ids = transport.discoverWitnesses(currentIds);
+    return ids.equals(currentIds)
+        ? revealed
+        : new WitnessSet(scheduler.getRandom().nextLong(), ids, currentIds);
   }
 
   /**
@@ -100,13 +110,22 @@ public final class WitnessQuorum {
   public RootPointer revealPointer(RootEntry root) {
     WitnessSet witnesses = root.witnesses();
     if (witnesses != null) {
-      Supplier<CompletableFuture<QuorumRound.Result>> starter =
-          () -> QuorumRound.startMerge(transport, witnesses, admission, root.pointer().toBytes());
-      var _ = runRounds(starter.get(), starter);
-      activeSet = witnesses;
+      if (!witnesses.previousIds().isEmpty()) {
+        // A witness that has answered for this incarnation refuses the previous one.
+        mergePointer(
+            new WitnessSet(witnesses.incarnation(), witnesses.previousIds(), List.of()), root);
+      }
+      mergePointer(witnesses, root);
+      activeSet.set(witnesses);
       activation.complete(true);
     }
     return root.pointer();
+  }
+
+  private void mergePointer(WitnessSet witnesses, RootEntry root) {
+    Supplier<CompletableFuture<QuorumRound.Result>> starter =
+        () -> QuorumRound.startMerge(transport, witnesses, admission, root.pointer().toBytes());
+    var _ = runRounds(witnesses, starter.get(), starter);
   }
 
   /** Returns a root at or after every revealed one, or empty unless {@link #isActive}. */
@@ -116,7 +135,7 @@ public final class WitnessQuorum {
 
   /** Like {@link #readLatest}, without blocking. */
   public Optional<PendingRead<ConfirmedRoot>> startLatestRead(List<String> datasetNames) {
-    WitnessSet witnesses = activeSet;
+    WitnessSet witnesses = activeSet.get();
     if (witnesses == null) {
       return Optional.empty();
     }
@@ -129,7 +148,7 @@ public final class WitnessQuorum {
             timeout ->
                 scheduler.waitFor(firstRound, timeout)
                     && firstRound.resultNow() instanceof QuorumRound.Confirmed,
-            () -> decodeRoot(witnesses, keys, runRounds(firstRound, starter))));
+            () -> decodeRoot(witnesses, keys, runRounds(witnesses, firstRound, starter))));
   }
 
   private ConfirmedRoot decodeRoot(
@@ -154,7 +173,7 @@ public final class WitnessQuorum {
 
   /** Returns the monotonic clock of each witness that answers promptly, by its start id. */
   public Map<Long, Long> readClocks() {
-    WitnessSet witnesses = activeSet;
+    WitnessSet witnesses = activeSet.get();
     if (witnesses == null) {
       return Map.of();
     }
@@ -173,7 +192,7 @@ public final class WitnessQuorum {
 
   /** Tells the witnesses which datasets {@code pack} changes, should it be published. */
   public void sendDelta(RootPointer previous, SealedPack pack) {
-    WitnessSet witnesses = activeSet;
+    WitnessSet witnesses = activeSet.get();
     if (witnesses != null) {
       PackDelta.Builder delta =
           PackDelta.newBuilder()
@@ -202,6 +221,7 @@ public final class WitnessQuorum {
   }
 
   private List<WitnessResponse> runRounds(
+      WitnessSet witnesses,
       CompletableFuture<QuorumRound.Result> firstRound,
       Supplier<CompletableFuture<QuorumRound.Result>> starter) {
     Deadline deadline = Deadline.createAfter(scheduler, TIMEOUT);
@@ -211,9 +231,9 @@ public final class WitnessQuorum {
           return responses;
         }
         case QuorumRound.Obsolete _ -> {
-          activeSet = null;
-          throw new LockstepException(
-              ErrorCode.UNAVAILABLE, "the catalog was restored while this node was running");
+          activeSet.updateAndGet(
+              active -> active != null && active.incarnation() == witnesses.incarnation() ? null : active);
+          throw new ObsoleteWitnessesException();
         }
         case QuorumRound.Failed(String cause) -> {
           // After a pause of this process, the first round alone says nothing about the witnesses.
@@ -259,8 +279,7 @@ public final class WitnessQuorum {
   private List<CompletableFuture<byte[]>> broadcastRequest(
       WitnessSet witnesses, WitnessRequest.Builder request) {
     byte[] encoded = request.setIncarnation(witnesses.incarnation()).build().toByteArray();
-    return IntStream.range(0, witnesses.witnessCount())
-        .mapToObj(index -> transport.sendRequest(index, encoded))
+    return witnesses.ids().stream().map(id -> transport.sendRequest(id, encoded))
         .toList();
   }
 

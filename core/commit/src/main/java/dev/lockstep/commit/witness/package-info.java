@@ -19,6 +19,9 @@
  * the witnesses have its pointer. The root entry names the witnesses, so no node can read or swap
  * the pointer without learning of them. After a restore, the first sequencer starts a new
  * incarnation.
+ *
+ * <p>So does a change of the catalog's members. Its first pointers also go to a majority of the
+ * previous witnesses, which then refuse the old incarnation, so its readers return to the catalog.
  */
 @NullMarked
 package dev.lockstep.commit.witness;

@@ -98,8 +98,8 @@ class ConcurrentReadTest implements WitnessTransport {
   }
 
   @Override
-  public int discoverWitnesses() {
-    return 1;
+  public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+    return List.of(0);
   }
 
   @Override

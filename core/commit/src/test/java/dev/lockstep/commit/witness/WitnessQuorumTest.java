@@ -116,8 +116,8 @@ class WitnessQuorumTest implements WitnessTransport {
   }
 
   @Override
-  public int discoverWitnesses() {
-    return 1;
+  public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+    return List.of(0);
   }
 
   @Override

@@ -375,7 +375,6 @@ final class TransactionBlock {
           "lockstep.idempotency_key has changed since the transaction used it; roll back, and set it before the first savepoint");
     }
     if (!hasWritten) {
-      var _ = version.openBase();
       version.checkNotStale();
       bindRoutedReads();
       services.resolver().pinHistory(current.getBaseVersion());

@@ -1,5 +1,6 @@
 package dev.lockstep.simulation.check;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -120,6 +121,10 @@ public final class CatalogObserver {
             .read(RootEntry.PATH)
             .map(entry -> RootPointer.fromBytes(entry.value()))
             .orElse(null);
+    if (next != null) {
+      Optional.ofNullable(RootEntry.readLatest(getCatalog()).witnesses())
+          .ifPresent(history.getFreshness()::recordWitnessSet);
+    }
     if (next == null || next.equals(root)) {
       return;
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.simulation.check;
 
+import java.util.stream.Stream;
+import dev.lockstep.commit.warehouse.WitnessSet;
 import dev.lockstep.simulation.cluster.Witnesses;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +11,13 @@ import java.util.TreeMap;
  * witnesses could answer with an older one, whether or not a reader asks at that moment.
  */
 public final class FreshnessCheck {
-  private final Map<Integer, Long> versionsByWitness = new TreeMap<>();
+  private record State(long incarnation, long version) {}
+
+  private final Map<Integer, State> statesByWitness = new TreeMap<>();
+
+  /** Every set that a root entry has named. A node that was paused may still read from any. */
+  private final Map<Long, WitnessSet> setsByIncarnation = new TreeMap<>();
+
   private long revealedVersion;
 
   public long getRevealedVersion() {
@@ -21,23 +29,33 @@ public final class FreshnessCheck {
     checkMajority();
   }
 
-  public void recordWitness(int witnessIndex, long version) {
-    versionsByWitness.put(witnessIndex, version);
+  void recordWitnessSet(WitnessSet witnesses) {
+    setsByIncarnation.put(witnesses.incarnation(), witnesses);
+  }
+
+  public void recordWitness(int witnessIndex, long incarnation, long version) {
+    statesByWitness.put(witnessIndex, new State(incarnation, version));
     checkMajority();
   }
 
   public void removeWitness(int witnessIndex) {
-    versionsByWitness.remove(witnessIndex);
+    statesByWitness.remove(witnessIndex);
   }
 
   public boolean hasWitnessBelow(long minVersion) {
-    return versionsByWitness.values().stream().anyMatch(version -> version < minVersion);
+    return statesByWitness.values().stream().anyMatch(state -> state.version < minVersion);
   }
 
   /** Returns whether a read of the latest version could now return one below {@code minVersion}. */
   boolean isMajorityBelow(long minVersion) {
-    return versionsByWitness.values().stream().filter(version -> version < minVersion).count()
-        > Witnesses.WITNESS_COUNT / 2;
+    return setsByIncarnation.values().stream().anyMatch(set -> countBelow(set, minVersion) >= set.getMajority());
+  }
+
+  private long countBelow(WitnessSet witnesses, long minVersion) {
+    return witnesses.ids().stream()
+        .flatMap(id -> Stream.ofNullable(statesByWitness.get(id)))
+        .filter(state -> state.incarnation == witnesses.incarnation() && state.version < minVersion)
+        .count();
   }
 
   private void checkMajority() {
@@ -45,6 +63,6 @@ public final class FreshnessCheck {
         !isMajorityBelow(revealedVersion),
         "version=%s was revealed, but the witnesses have %s",
         revealedVersion,
-        versionsByWitness);
+        statesByWitness);
   }
 }

@@ -1,5 +1,11 @@
 package dev.lockstep.simulation.cluster;
 
+import dev.lockstep.commit.proto.WitnessRequest;
+import java.util.stream.IntStream;
+import java.util.random.RandomGenerator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import dev.lockstep.commit.proto.WitnessResponse;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.witness.Witness;
@@ -21,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Witnesses {
   public static final int WITNESS_COUNT = 3;
 
+  /** Includes those that {@link #changeMembers} can add. */
+  private static final int PROCESS_COUNT = 6;
+
   /** Wide, so that reads often find a merge half delivered. */
   private static final Link LINK =
       new Link(Duration.ofNanos(50_000), Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -37,7 +46,8 @@ public final class Witnesses {
   private final CatalogServer catalog;
   private final FreshnessCheck freshness;
   private final NodeAdapter adapter;
-  private final Member[] members = new Member[WITNESS_COUNT];
+  private final Member[] members = new Member[PROCESS_COUNT];
+  private List<Integer> memberIds = IntStream.range(0, WITNESS_COUNT).boxed().toList();
   private Duration discoveryTime = Duration.ZERO;
   private long startCount;
 
@@ -55,6 +65,13 @@ public final class Witnesses {
     discoveryTime = time;
   }
 
+  /** Gives the catalog one to five random members, which may share none with the previous ones. */
+  public void changeMembers(RandomGenerator random) {
+    List<Integer> ids = new ArrayList<>(IntStream.range(0, PROCESS_COUNT).boxed().toList());
+    Collections.shuffle(ids, random);
+    memberIds = ids.stream().limit(random.nextInt(1, PROCESS_COUNT)).sorted().toList();
+  }
+
   public SimulatedProcess getProcess(int witnessIndex) {
     return members[witnessIndex].process();
   }
@@ -64,8 +81,8 @@ public final class Witnesses {
       private Deadline outageEnd = Deadline.createAfter(client, Duration.ZERO);
 
       @Override
-      public int discoverWitnesses() {
-        return network.getLoop().getNanos() >= discoveryTime.toNanos() ? WITNESS_COUNT : 0;
+      public List<Integer> discoverWitnesses(List<Integer> currentIds) {
+        return network.getLoop().getNanos() >= discoveryTime.toNanos() ? memberIds : currentIds;
       }
 
       @Override
@@ -105,7 +122,7 @@ public final class Witnesses {
     byte[] encoded = members[witnessIndex].witness().handleRequest(request);
     WitnessResponse response = Messages.parse(WitnessResponse.parser(), encoded);
     if (!response.getIsObsolete()) {
-      freshness.recordWitness(witnessIndex, RootPointer.fromBytes(response.getPointer()).version());
+      freshness.recordWitness(witnessIndex, Messages.parse(WitnessRequest.parser(), request).getIncarnation(), RootPointer.fromBytes(response.getPointer()).version());
     }
     return encoded;
   }
