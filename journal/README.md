@@ -40,6 +40,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [idempotency](idempotency.md): Storing outcomes atomically with their commits
 - [outcome-filters](outcome-filters.md): Key lookups after a day of commits
 - [silent-nodes](silent-nodes.md): Clients that leave a frozen node, without adding to an overload
+- [slow-members](slow-members.md): Slow nodes and catalog members
+- [catalog-members](catalog-members.md): Changing the catalog's members online
 - [stale-reads](stale-reads.md): Reads during an outage of the catalog
 - [closed-times](closed-times.md): A timestamp without a later commit
 - [version-times](version-times.md): Repeatable reads by time

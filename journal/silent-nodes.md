@@ -32,6 +32,7 @@ Three nodes on two busy cores, with six Python and nine Java clients that each c
 
 Every row was stored once. A lost zone and the Kafka sink, which uses the Java client, were not run.
 
-## Not solved
+## An intent of the frozen node
 
-If the frozen node has already written the commit's intent, the resent commit waits until that intent is resolved. None of the runs hit that.
+If the frozen node has already written the commit's intent, the resent commit waits until that is resolved. The intent's last 3 s used to start with the resend, which comes 2.5 s after the freeze.
+They now start when the sequencer last heard from the node, so the two waits overlap.

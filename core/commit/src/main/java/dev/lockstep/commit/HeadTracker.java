@@ -1,6 +1,5 @@
 package dev.lockstep.commit;
 
-import dev.lockstep.commit.witness.ObsoleteWitnessesException;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -9,6 +8,7 @@ import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.warehouse.RootEntry;
 import dev.lockstep.commit.warehouse.RootLowerBound;
 import dev.lockstep.commit.witness.ConfirmedRoot;
+import dev.lockstep.commit.witness.ObsoleteWitnessesException;
 import dev.lockstep.commit.witness.PendingRead;
 import dev.lockstep.commit.witness.WitnessQuorum;
 import dev.lockstep.common.Backoff;
@@ -73,10 +73,11 @@ public final class HeadTracker {
         .map(
             read ->
                 read.mapResult(
-                    root -> {
-                      confirm(checkNotOlder(root.pointer(), known), startNanos);
-                      return root;
-                    }).orIfObsolete(() -> new ConfirmedRoot(readFromCatalog(), Map.of())));
+                        root -> {
+                          confirm(checkNotOlder(root.pointer(), known), startNanos);
+                          return root;
+                        })
+                    .orIfObsolete(() -> new ConfirmedRoot(readFromCatalog(), Map.of())));
   }
 
   /**

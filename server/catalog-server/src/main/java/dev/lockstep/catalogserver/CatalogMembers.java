@@ -51,7 +51,8 @@ public final class CatalogMembers implements AutoCloseable {
       if (registry.known().findId(member).isEmpty() || added.contains(member)) {
         throw new LockstepException(
             ErrorCode.INVALID_REQUEST,
-            "%s is also added, or is not among the members %s".formatted(member, registry.members().listAddresses()));
+            "%s is also added, or is not among the members %s"
+                .formatted(member, registry.members().listAddresses()));
       }
     }
     for (MemberAddress member : added) {
@@ -72,8 +73,10 @@ public final class CatalogMembers implements AutoCloseable {
     if (!refusal.isEmpty()) {
       throw new LockstepException(ErrorCode.UNAVAILABLE, refusal);
     }
-    if (!MemberChanges.waitUntil(() -> readMembers().findId(member).isPresent() == isAddition, TIMEOUT)) {
-      throw new LockstepException(ErrorCode.UNAVAILABLE, "the leader has not recorded the change; repeat the command");
+    if (!MemberChanges.waitUntil(
+        () -> readMembers().findId(member).isPresent() == isAddition, TIMEOUT)) {
+      throw new LockstepException(
+          ErrorCode.UNAVAILABLE, "the leader has not recorded the change; repeat the command");
     }
     waitForWitnesses();
   }
@@ -81,11 +84,17 @@ public final class CatalogMembers implements AutoCloseable {
   private MemberAddress findLeader() {
     var _ = MemberChanges.waitUntil(() -> findRunningLeader().isPresent(), TIMEOUT);
     return findRunningLeader()
-        .orElseThrow(() -> new LockstepException(ErrorCode.UNAVAILABLE, "no member reports that it is the leader"));
+        .orElseThrow(
+            () ->
+                new LockstepException(
+                    ErrorCode.UNAVAILABLE, "no member reports that it is the leader"));
   }
 
   private Optional<MemberAddress> findRunningLeader() {
-    return listMembers().stream().filter(member -> member.role == MemberRole.LEADER).map(MemberInfo::address).findFirst();
+    return listMembers().stream()
+        .filter(member -> member.role == MemberRole.LEADER)
+        .map(MemberInfo::address)
+        .findFirst();
   }
 
   private boolean isWitness(MemberAddress member) {
@@ -104,7 +113,10 @@ public final class CatalogMembers implements AutoCloseable {
 
   private boolean haveWitnessesFollowed() {
     return findWitnesses()
-        .map(witnesses -> witnesses.previousIds().isEmpty() && witnesses.ids().equals(readMembers().listIds()))
+        .map(
+            witnesses ->
+                witnesses.previousIds().isEmpty()
+                    && witnesses.ids().equals(readMembers().listIds()))
         .orElse(true);
   }
 
@@ -131,8 +143,10 @@ public final class CatalogMembers implements AutoCloseable {
   }
 
   private static MemberInfo describeMember(MemberAddress member, MemberReport report) {
-    MemberRole followerRole = report.status() instanceof InQuorum ? MemberRole.FOLLOWER : MemberRole.UNAVAILABLE;
-    return new MemberInfo(member, report.isLeader() ? MemberRole.LEADER : followerRole, report.zone());
+    MemberRole followerRole =
+        report.status() instanceof InQuorum ? MemberRole.FOLLOWER : MemberRole.UNAVAILABLE;
+    return new MemberInfo(
+        member, report.isLeader() ? MemberRole.LEADER : followerRole, report.zone());
   }
 
   @Override

@@ -1,14 +1,14 @@
 package dev.lockstep.catalogserver;
 
-import dev.lockstep.commit.runtime.SystemScheduler;
-import dev.lockstep.commit.runtime.SlownessMonitor;
-import dev.lockstep.commit.runtime.SlownessDetector;
-import dev.lockstep.commit.runtime.Deadline;
 import static java.util.function.Predicate.not;
-import java.util.List;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.SlownessDetector;
+import dev.lockstep.commit.runtime.SlownessMonitor;
+import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -20,6 +20,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,7 +191,10 @@ public final class CatalogServer implements AutoCloseable {
     var _ = peer.getLogFailure().thenAccept(this::reportFailure);
     resources.register(peer::close);
     peer.start(
-        config, start, dataDirectory.getCurrent().root(), security.getAuthentication().getLoginContext());
+        config,
+        start,
+        dataDirectory.getCurrent().root(),
+        security.getAuthentication().getLoginContext());
     while (peer.isAlive() && !peer.isServing()) {
       Thread.sleep(POLL_INTERVAL);
     }
@@ -198,9 +202,11 @@ public final class CatalogServer implements AutoCloseable {
 
   private void compareWithOtherMembers() {
     List<MemberAddress> members = peer.getEnsemble().committed().listAddresses();
-    List<MemberAddress> others = members.stream().filter(not(config.getOwnAddress()::equals)).toList();
+    List<MemberAddress> others =
+        members.stream().filter(not(config.getOwnAddress()::equals)).toList();
     others.forEach(probes::startProbe);
-    boolean haveOthersMajority = 2 * others.stream().filter(probes::isHealthy).count() > members.size();
+    boolean haveOthersMajority =
+        2 * others.stream().filter(probes::isHealthy).count() > members.size();
     switch (slowMemberPolicy.chooseAction(detector.isSlow(), peer.isLeader(), haveOthersMajority)) {
       case NONE -> {}
       case RESIGN -> {
@@ -213,7 +219,8 @@ public final class CatalogServer implements AutoCloseable {
 
   private void runMaintenanceUntilFailure() throws IOException, InterruptedException {
     Deadline nextPurge = Deadline.createAfter(MonotonicClock.SYSTEM, PURGE_INTERVAL);
-    while (peer.isAlive()) {
+    // The catalog client can consume the interrupt of close().
+    while (peer.isAlive() && !closed) {
       Thread.sleep(MAINTENANCE_INTERVAL);
       changes.updateRegistryIfDue();
       witnessServer.setMembers(peer.getEnsemble().committed());

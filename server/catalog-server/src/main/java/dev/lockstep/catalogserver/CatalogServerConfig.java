@@ -42,7 +42,8 @@ public record CatalogServerConfig(
     members = List.copyOf(members);
     checkArgument(
         members.size() <= MAX_MEMBER_COUNT,
-        "a catalog has at most %s members, not %s", MAX_MEMBER_COUNT,
+        "a catalog has at most %s members, not %s",
+        MAX_MEMBER_COUNT,
         members.size());
     checkArgument(
         Set.copyOf(members).size() == members.size(), "members=%s has a duplicate", members);

@@ -1,7 +1,5 @@
 package dev.lockstep.catalogserver;
 
-import java.util.stream.IntStream;
-import java.util.OptionalInt;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
@@ -14,6 +12,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * The disk of one member.

@@ -1,44 +1,44 @@
 package dev.lockstep.catalogserver;
 
-import org.apache.zookeeper.server.quorum.LearnerHandler;
-import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
-import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
-import org.apache.zookeeper.server.quorum.Election;
-import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.RequestRecord;
-import org.apache.zookeeper.server.Request;
-import org.apache.zookeeper.proto.ReconfigRequest;
-import org.apache.zookeeper.data.Id;
-import org.apache.zookeeper.ZooDefs;
-import com.google.common.base.Joiner;
-import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.commit.runtime.Deadline;
-import java.util.List;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
-import com.google.common.net.HostAndPort;
+
+import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.ReconfigRequest;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.RequestRecord;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +91,8 @@ final class EmbeddedPeer implements AutoCloseable {
   private volatile @Nullable QuorumPeer peer;
 
   private volatile @Nullable Ensemble ensemble;
-  private volatile Deadline electionStart = Deadline.createAfter(MonotonicClock.SYSTEM, Duration.ZERO);
+  private volatile Deadline electionStart =
+      Deadline.createAfter(MonotonicClock.SYSTEM, Duration.ZERO);
   private final CompletableFuture<Throwable> logFailure = new CompletableFuture<>();
 
   /** Must run before any ZooKeeper server class is initialized. */
@@ -102,7 +103,8 @@ final class EmbeddedPeer implements AutoCloseable {
   }
 
   /** Returns once the peer has loaded {@code dataDirectory} and begun its election. */
-  void start(CatalogServerConfig config, StartupGuard.Start start, Path dataDirectory, String loginContext)
+  void start(
+      CatalogServerConfig config, StartupGuard.Start start, Path dataDirectory, String loginContext)
       throws IOException {
     Files.createDirectories(dataDirectory);
     HistoryFiles.syncPath(config.dataDirectory());
@@ -115,7 +117,8 @@ final class EmbeddedPeer implements AutoCloseable {
       // A server must be in its first list. It then takes the real one, and follows without a vote.
       boolean isVoter = members.addressesById().containsKey(start.id());
       properties.putAll(
-          (isVoter ? members : members.addMembers(Map.of(start.id(), config.getOwnAddress()))).toProperties());
+          (isVoter ? members : members.addMembers(Map.of(start.id(), config.getOwnAddress())))
+              .toProperties());
       properties.remove("version");
       peerConfig.parseProperties(properties);
     } catch (QuorumPeerConfig.ConfigException e) {
@@ -180,7 +183,10 @@ final class EmbeddedPeer implements AutoCloseable {
         .filter(LearnerHandler::synced)
         .map(LearnerHandler::getLearnerHandlerInfo)
         // A follower's packets are counted only after its synchronization.
-        .anyMatch(info -> Long.valueOf(id + 1L).equals(info.get("sid")) && !Long.valueOf(0).equals(info.get("packets_received")));
+        .anyMatch(
+            info ->
+                Long.valueOf(id + 1L).equals(info.get("sid"))
+                    && !Long.valueOf(0).equals(info.get("packets_received")));
   }
 
   /** Makes this leader propose {@code members}, unless they have changed since {@code previous}. */
@@ -188,7 +194,11 @@ final class EmbeddedPeer implements AutoCloseable {
     Properties servers = members.toProperties();
     servers.remove("version");
     ReconfigRequest request =
-        new ReconfigRequest(null, null, Joiner.on(',').withKeyValueSeparator('=').join(servers), previous.version());
+        new ReconfigRequest(
+            null,
+            null,
+            Joiner.on(',').withKeyValueSeparator('=').join(servers),
+            previous.version());
     // Only ZooKeeper's superuser may do this, so the request comes from within the server.
     getServer()
         .ifPresent(
@@ -207,7 +217,8 @@ final class EmbeddedPeer implements AutoCloseable {
   void resignLeadership() {
     electionStart = Deadline.createAfter(MonotonicClock.SYSTEM, ELECTION_DELAY);
     getServer()
-        .ifPresent(server -> server.getZooKeeperServerListener().notifyStopping("a slow leader", 0));
+        .ifPresent(
+            server -> server.getZooKeeperServerListener().notifyStopping("a slow leader", 0));
   }
 
   /** The clients resume their sessions on the next member. */
@@ -287,9 +298,12 @@ final class EmbeddedPeer implements AutoCloseable {
       MemberList latest = MemberList.fromVerifier(source.getLastSeenQuorumVerifier());
       List<Integer> previousIds = previous.committed().listIds();
       boolean isChanged =
-          previous.isChanged() || !committed.listIds().equals(previousIds) || !latest.listIds().equals(previousIds);
+          previous.isChanged()
+              || !committed.listIds().equals(previousIds)
+              || !latest.listIds().equals(previousIds);
       if (!isChanged) {
-        MemberList configured = new MemberList(committed.version(), previous.committed().addressesById());
+        MemberList configured =
+            new MemberList(committed.version(), previous.committed().addressesById());
         ensemble = new Ensemble(configured, configured, /* isChanged= */ false);
         return;
       }

@@ -18,7 +18,9 @@ record Ensemble(MemberList committed, MemberList latest, boolean isChanged) {
   static Ensemble parse(String text) {
     List<String> lines = Splitter.on('\n').splitToList(text);
     return new Ensemble(
-        MemberList.parse(lines.getFirst()), MemberList.parse(lines.getLast()), /* isChanged= */ true);
+        MemberList.parse(lines.getFirst()),
+        MemberList.parse(lines.getLast()),
+        /* isChanged= */ true);
   }
 
   String toText() {

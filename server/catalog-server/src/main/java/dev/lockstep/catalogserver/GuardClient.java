@@ -2,8 +2,8 @@ package dev.lockstep.catalogserver;
 
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.catalogserver.MemberStatus.Unreachable;
-import dev.lockstep.common.Zones;
 import dev.lockstep.common.PemFiles;
+import dev.lockstep.common.Zones;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -15,7 +15,9 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
-/** Sends requests to the guards of members. The caller keeps ownership of {@code authentication}. */
+/**
+ * Sends requests to the guards of members. The caller keeps ownership of {@code authentication}.
+ */
 record GuardClient(SocketSource sockets, MemberAuthentication authentication) {
   /** Creates unconnected sockets. */
   interface SocketSource {

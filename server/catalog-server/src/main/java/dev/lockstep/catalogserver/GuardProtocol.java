@@ -1,22 +1,24 @@
 package dev.lockstep.catalogserver;
 
 import static java.util.Objects.requireNonNull;
-import dev.lockstep.common.Zones;
+
 import com.google.common.base.Splitter;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
+import dev.lockstep.common.Zones;
 import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The wire format of the guard's port. After authentication the server sends its greeting, the
- * client sends one request byte, and the server answers and closes. Only {@link #CHANGE_MEMBERS} changes anything.
+ * client sends one request byte, and the server answers and closes. Only {@link #CHANGE_MEMBERS}
+ * changes anything.
  */
 final class GuardProtocol {
   /** Answered with an encoded {@link MemberReport}. */
@@ -53,13 +55,18 @@ final class GuardProtocol {
     return "protocol=1 memberIndex=%d members=%s".formatted(memberIndex, members);
   }
 
-  /** Returns the option {@code members} of a guard, and throws unless it is that of {@code member}. */
+  /**
+   * Returns the option {@code members} of a guard, and throws unless it is that of {@code member}.
+   */
   static List<MemberAddress> parseGreeting(String greeting, MemberAddress member)
       throws IOException {
     Matcher matcher = GREETING_PATTERN.matcher(greeting);
     if (matcher.matches()) {
       List<MemberAddress> members =
-          Splitter.on(',').splitToStream(requireNonNull(matcher.group(2))).map(MemberAddress::parse).toList();
+          Splitter.on(',')
+              .splitToStream(requireNonNull(matcher.group(2)))
+              .map(MemberAddress::parse)
+              .toList();
       if (members.indexOf(member) == Integer.parseInt(requireNonNull(matcher.group(1)))) {
         return members;
       }

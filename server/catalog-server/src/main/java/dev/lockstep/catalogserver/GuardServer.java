@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,8 +44,8 @@ final class GuardServer implements AutoCloseable {
       DataDirectory dataDirectory,
       EmbeddedPeer peer,
       WitnessServer witnessServer,
- MemberProbes probes,
- MemberChanges changes)
+      MemberProbes probes,
+      MemberChanges changes)
       throws IOException {
     this.greeting = GuardProtocol.createGreeting(config.members(), config.memberIndex());
     this.security = security;
@@ -120,7 +119,8 @@ final class GuardServer implements AutoCloseable {
           isAdopted = true;
         }
         case GuardProtocol.CHANGE_MEMBERS -> {
-          output.writeUTF(changes.tryChange(input.readBoolean(), MemberAddress.parse(input.readUTF())));
+          output.writeUTF(
+              changes.tryChange(input.readBoolean(), MemberAddress.parse(input.readUTF())));
           output.flush();
         }
         default -> throw new IOException("unknown guard request=" + request);

@@ -41,7 +41,8 @@ record HistoryFiles(Path root) {
   private static final String ENSEMBLE_FILE = "ensemble";
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final Pattern FILE_NAME =
-      Pattern.compile("(log|snapshot|epochLink)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId|ensemble");
+      Pattern.compile(
+          "(log|snapshot|epochLink)\\.[0-9a-f]+|currentEpoch|acceptedEpoch|catalogId|ensemble");
 
   List<Path> listFiles() throws IOException {
     if (!Files.isDirectory(getFileDirectory())) {
@@ -116,7 +117,9 @@ record HistoryFiles(Path root) {
 
   /** Returns empty if the members have never changed. */
   Optional<Ensemble> readEnsemble() throws IOException {
-    return Optional.of(readText(ENSEMBLE_FILE, "")).filter(text -> !text.isEmpty()).map(Ensemble::parse);
+    return Optional.of(readText(ENSEMBLE_FILE, ""))
+        .filter(text -> !text.isEmpty())
+        .map(Ensemble::parse);
   }
 
   void writeEnsemble(Ensemble ensemble) throws IOException {

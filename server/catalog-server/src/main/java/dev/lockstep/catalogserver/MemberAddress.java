@@ -1,9 +1,9 @@
 package dev.lockstep.catalogserver;
 
-import java.net.InetSocketAddress;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import java.net.InetSocketAddress;
 
 /** The advertised address of a member, which uses {@link #PORT_COUNT} consecutive ports. */
 public record MemberAddress(String host, int clientPort) {

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** On the leader, adds or removes one member at a time, and keeps the registry current. Thread-safe. */
+/**
+ * On the leader, adds or removes one member at a time, and keeps the registry current. Thread-safe.
+ */
 final class MemberChanges {
   private static final Logger LOG = LoggerFactory.getLogger(MemberChanges.class);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
@@ -56,7 +58,8 @@ final class MemberChanges {
       checkCondition(peer.isLeader(), "the leader has changed; repeat the command");
       MemberList members = peer.getEnsemble().committed();
       if (members.findId(member).isPresent() != isAddition) {
-        commitMembers(members, isAddition ? waitForJoin(members, member) : planRemoval(members, member));
+        commitMembers(
+            members, isAddition ? waitForJoin(members, member) : planRemoval(members, member));
       }
       return "";
     } catch (LockstepException e) {
@@ -72,7 +75,8 @@ final class MemberChanges {
     int id = updateRegistry(known -> assignId(known, member)).known().findId(member).orElseThrow();
     checkCondition(
         waitUntil(() -> peer.isFollowerSynced(id) || !peer.isLeader(), JOIN_TIMEOUT),
-        "%s has not caught up within %d s; start it first, and see its log".formatted(member, JOIN_TIMEOUT.toSeconds()));
+        "%s has not caught up within %d s; start it first, and see its log"
+            .formatted(member, JOIN_TIMEOUT.toSeconds()));
     return members.addMembers(Map.of(id, member));
   }
 
@@ -81,7 +85,9 @@ final class MemberChanges {
       return known;
     }
     int id = known.listIds().getLast() + 1;
-    checkCondition(id <= MAX_ID, "the catalog has used %d addresses; add one of those again".formatted(MAX_ID));
+    checkCondition(
+        id <= MAX_ID,
+        "the catalog has used %d addresses; add one of those again".formatted(MAX_ID));
     return known.addMembers(Map.of(id, member));
   }
 
@@ -96,8 +102,10 @@ final class MemberChanges {
     long liveCount = ids.stream().filter(id -> id == ownId || peer.isFollowerSynced(id)).count();
     checkCondition(
         2 * liveCount > ids.size(),
-        "only %d of the members %s are running, which is no majority".formatted(liveCount, members.listAddresses()));
-    LOG.info("changing the members from {} to {}", previous.listAddresses(), members.listAddresses());
+        "only %d of the members %s are running, which is no majority"
+            .formatted(liveCount, members.listAddresses()));
+    LOG.info(
+        "changing the members from {} to {}", previous.listAddresses(), members.listAddresses());
     peer.proposeMembers(previous, members);
     checkCondition(
         waitUntil(() -> peer.getEnsemble().committed().listIds().equals(ids), COMMIT_TIMEOUT),
@@ -108,7 +116,10 @@ final class MemberChanges {
     try (Catalog catalog = StartupGuard.connect(config, List.of(config.getOwnAddress()))) {
       return MemberRegistry.tryUpdate(catalog, peer.getEnsemble(), change)
           .orElseThrow(
-              () -> new LockstepException(ErrorCode.UNAVAILABLE, "the catalog did not confirm the write; repeat the command"));
+              () ->
+                  new LockstepException(
+                      ErrorCode.UNAVAILABLE,
+                      "the catalog did not confirm the write; repeat the command"));
     }
   }
 

@@ -58,7 +58,8 @@ record MemberList(long version, SortedMap<Integer, MemberAddress> addressesById)
     Splitter.on(',')
         .withKeyValueSeparator('=')
         .split(text.substring(separatorIndex + 1))
-        .forEach((id, address) -> addressesById.put(Integer.valueOf(id), MemberAddress.parse(address)));
+        .forEach(
+            (id, address) -> addressesById.put(Integer.valueOf(id), MemberAddress.parse(address)));
     return new MemberList(Long.parseLong(text.substring(0, separatorIndex)), addressesById);
   }
 

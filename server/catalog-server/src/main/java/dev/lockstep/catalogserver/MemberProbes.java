@@ -67,7 +67,11 @@ final class MemberProbes implements AutoCloseable {
         boolean isHealthy = isServing.getAsBoolean() && !detector.isSlow();
         socket
             .getOutputStream()
-            .write(ByteBuffer.allocate(Long.BYTES + 1).putLong(detector.getDelay().toNanos()).put((byte) (isHealthy ? 1 : 0)).array());
+            .write(
+                ByteBuffer.allocate(Long.BYTES + 1)
+                    .putLong(detector.getDelay().toNanos())
+                    .put((byte) (isHealthy ? 1 : 0))
+                    .array());
       }
     } catch (IOException e) {
       LOG.debug("probe connection ended: peer={}", socket.getInetAddress(), e);
@@ -134,7 +138,8 @@ final class MemberProbes implements AutoCloseable {
         if (isClosed) {
           throw new IOException("the member is stopping");
         }
-        DataInputStream input = client.sendRequest(socket, member, GuardProtocol.OPEN_PROBE).input();
+        DataInputStream input =
+            client.sendRequest(socket, member, GuardProtocol.OPEN_PROBE).input();
         socket.setSoTimeout((int) TIMEOUT.toMillis());
         return new Connection(socket, input);
       } catch (IOException e) {

@@ -37,7 +37,9 @@ record MemberRegistry(MemberList members, MemberList known) {
   static Optional<MemberRegistry> tryUpdate(
       Catalog guardCatalog, Ensemble ensemble, UnaryOperator<MemberList> change) {
     MemberList members =
-        ensemble.isChanged() ? ensemble.committed() : new MemberList(0, ensemble.committed().addressesById());
+        ensemble.isChanged()
+            ? ensemble.committed()
+            : new MemberList(0, ensemble.committed().addressesById());
     Optional<Entry> entry = guardCatalog.read(PATH);
     MemberList known = entry.map(found -> parse(found).known).orElse(members);
     MemberRegistry next =
@@ -58,6 +60,7 @@ record MemberRegistry(MemberList members, MemberList known) {
 
   private static MemberRegistry parse(Entry entry) {
     List<String> lines = Splitter.on('\n').splitToList(entry.value().toStringUtf8());
-    return new MemberRegistry(MemberList.parse(lines.getFirst()), MemberList.parse(lines.getLast()));
+    return new MemberRegistry(
+        MemberList.parse(lines.getFirst()), MemberList.parse(lines.getLast()));
   }
 }

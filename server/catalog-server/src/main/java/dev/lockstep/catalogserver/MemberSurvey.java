@@ -28,12 +28,16 @@ record MemberSurvey(Ensemble ensemble, List<MemberAddress> members, List<MemberS
     Map<MemberAddress, MemberReport> reports = new LinkedHashMap<>();
     reports.put(config.getOwnAddress(), own);
     List<MemberAddress> members =
-        Stream.concat(config.members().stream(), own.ensemble().listPossibleVoters().listAddresses().stream())
+        Stream.concat(
+                config.members().stream(),
+                own.ensemble().listPossibleVoters().listAddresses().stream())
             .distinct()
             .toList();
     while (true) {
-      List<MemberAddress> missing = members.stream().filter(member -> !reports.containsKey(member)).toList();
-      List<MemberReport> fetched = Futures.mapConcurrently(missing, fetcher, Futures.VIRTUAL_THREADS);
+      List<MemberAddress> missing =
+          members.stream().filter(member -> !reports.containsKey(member)).toList();
+      List<MemberReport> fetched =
+          Futures.mapConcurrently(missing, fetcher, Futures.VIRTUAL_THREADS);
       for (int index = 0; index < missing.size(); index++) {
         reports.put(missing.get(index), fetched.get(index));
       }
@@ -43,7 +47,9 @@ record MemberSurvey(Ensemble ensemble, List<MemberAddress> members, List<MemberS
         return new MemberSurvey(
             ensemble,
             members,
-            members.stream().map(member -> getStatus(requireNonNull(reports.get(member)), ensemble)).toList());
+            members.stream()
+                .map(member -> getStatus(requireNonNull(reports.get(member)), ensemble))
+                .toList());
       }
     }
   }
@@ -57,13 +63,19 @@ record MemberSurvey(Ensemble ensemble, List<MemberAddress> members, List<MemberS
             .max(Comparator.comparingLong(ensemble -> ensemble.committed().version()));
     if (running.isPresent()) {
       boolean isJoining = running.get().committed().findId(config.getOwnAddress()).isEmpty();
-      return running.get().isChanged() || isJoining ? running.get() : Ensemble.fromOptions(config.members());
+      return running.get().isChanged() || isJoining
+          ? running.get()
+          : Ensemble.fromOptions(config.members());
     }
     String ownId = findHistory(own).map(History::catalogId).orElse("");
     return reports.values().stream()
-        .filter(report -> findHistory(report).filter(history -> isOfCatalog(history, ownId)).isPresent())
+        .filter(
+            report ->
+                findHistory(report).filter(history -> isOfCatalog(history, ownId)).isPresent())
         .max(
-            Comparator.comparing((MemberReport report) -> findHistory(report).orElseThrow(), History.ELECTION_ORDER)
+            Comparator.comparing(
+                    (MemberReport report) -> findHistory(report).orElseThrow(),
+                    History.ELECTION_ORDER)
                 .thenComparingLong(report -> report.ensemble().committed().version()))
         .map(MemberReport::ensemble)
         .filter(Ensemble::isChanged)
@@ -71,7 +83,9 @@ record MemberSurvey(Ensemble ensemble, List<MemberAddress> members, List<MemberS
   }
 
   private static boolean isOfCatalog(History history, String catalogId) {
-    return catalogId.isEmpty() || history.catalogId().isEmpty() || history.catalogId().equals(catalogId);
+    return catalogId.isEmpty()
+        || history.catalogId().isEmpty()
+        || history.catalogId().equals(catalogId);
   }
 
   private static Optional<History> findHistory(MemberReport report) {
@@ -82,7 +96,9 @@ record MemberSurvey(Ensemble ensemble, List<MemberAddress> members, List<MemberS
   private static MemberStatus getStatus(MemberReport report, Ensemble ensemble) {
     List<MemberAddress> reported = report.ensemble().committed().listAddresses();
     List<MemberAddress> expected = ensemble.committed().listAddresses();
-    return ensemble.isChanged() || report.status() instanceof Unreachable || reported.equals(expected)
+    return ensemble.isChanged()
+            || report.status() instanceof Unreachable
+            || reported.equals(expected)
         ? report.status()
         : new Unreachable(
             "the member is configured with members=%s, expected %s".formatted(reported, expected));

@@ -1,17 +1,16 @@
 package dev.lockstep.catalogserver;
 
-import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import com.google.protobuf.ByteString;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
+import dev.lockstep.catalogserver.MemberStatus.InQuorum;
 import dev.lockstep.catalogserver.MemberStatus.OutOfQuorum;
 import dev.lockstep.catalogserver.StartupPlan.Adopt;
 import dev.lockstep.catalogserver.StartupPlan.Bootstrap;
 import dev.lockstep.catalogserver.StartupPlan.Rejoin;
 import dev.lockstep.catalogserver.StartupPlan.Wait;
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +64,9 @@ final class StartupGuard {
       // stopped. Only a later round is sure to show all that those leaders committed.
       boolean needsConfirmation = plan instanceof Adopt || plan instanceof Bootstrap;
       Optional<Start> start =
-          !needsConfirmation || survey.equals(collectReports()) ? executePlan(plan, survey) : Optional.empty();
+          !needsConfirmation || survey.equals(collectReports())
+              ? executePlan(plan, survey)
+              : Optional.empty();
       if (start.isPresent()) {
         LOG.info("start-up guard passed: plan={}", plan);
         waitReason = "waiting for a leader";
@@ -109,7 +109,9 @@ final class StartupGuard {
     }
     int ownIndex = survey.members().indexOf(config.getOwnAddress());
     if (ownIndex < 0) {
-      return new Wait("this address is not among the members %s, which have no quorum".formatted(survey.members()));
+      return new Wait(
+          "this address is not among the members %s, which have no quorum"
+              .formatted(survey.members()));
     }
     int memberCount = survey.members().size();
     int previousCount = dataDirectory.findMemberCount().orElse(memberCount);
@@ -156,7 +158,9 @@ final class StartupGuard {
       for (int index = 0; index < statuses.size(); index++) {
         Optional<History> history = ((OutOfQuorum) statuses.get(index)).history();
         if (history.isPresent()) {
-          copies.put(index, copyHistory(survey.members().get(index), root.resolve(Integer.toString(index))));
+          copies.put(
+              index,
+              copyHistory(survey.members().get(index), root.resolve(Integer.toString(index))));
           lastZxids.put(index, history.get().lastZxid());
         }
       }
@@ -166,7 +170,8 @@ final class StartupGuard {
     }
   }
 
-  private HistoryFiles copyHistory(MemberAddress member, Path target) throws HistoryDownloadException {
+  private HistoryFiles copyHistory(MemberAddress member, Path target)
+      throws HistoryDownloadException {
     HistoryFiles copy = new HistoryFiles(target);
     try {
       if (member.equals(config.getOwnAddress())) {
@@ -257,7 +262,8 @@ final class StartupGuard {
     return true;
   }
 
-  private void downloadHistory(Adopt plan, MemberAddress source, HistoryFiles target) throws IOException {
+  private void downloadHistory(Adopt plan, MemberAddress source, HistoryFiles target)
+      throws IOException {
     try {
       guardClient.downloadHistory(source, target);
       Optional<History> history = target.loadHistory();

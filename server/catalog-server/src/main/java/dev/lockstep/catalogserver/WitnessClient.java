@@ -1,11 +1,8 @@
 package dev.lockstep.catalogserver;
 
-import com.google.common.primitives.Ints;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalog;
 import dev.lockstep.catalog.zookeeper.ZooKeeperCatalogConfig;
 import dev.lockstep.commit.runtime.Scheduler;
@@ -14,21 +11,17 @@ import dev.lockstep.commit.runtime.SystemScheduler;
 import dev.lockstep.commit.witness.WitnessTransport;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.PemFiles;
 import dev.lockstep.common.TimeSlices;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
-import javax.net.SocketFactory;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +49,10 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
 
   @Override
   public List<Integer> discoverWitnesses(List<Integer> currentIds) {
-    List<Integer> ids = refreshRegistry().map(found -> found.members().listIds()).orElse(currentIds);
-    List<Link> addedLinks = ids.stream().filter(id -> !currentIds.contains(id)).map(this::getLink).toList();
+    List<Integer> ids =
+        refreshRegistry().map(found -> found.members().listIds()).orElse(currentIds);
+    List<Link> addedLinks =
+        ids.stream().filter(id -> !currentIds.contains(id)).map(this::getLink).toList();
     return connected.waitUntil(
             () -> addedLinks.stream().allMatch(link -> link.connection != null),
             GuardProtocol.HANDSHAKE_TIMEOUT)
@@ -131,7 +126,8 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
         } finally {
           closeSocket();
         }
-      } while (!SCHEDULER.waitFor(closed, BACKOFF.getDelay(failureCount, SCHEDULER.getRandom())) && !isRemoved());
+      } while (!SCHEDULER.waitFor(closed, BACKOFF.getDelay(failureCount, SCHEDULER.getRandom()))
+          && !isRemoved());
       // A further request starts another link.
       linksById.remove(witnessId);
     }
@@ -152,7 +148,9 @@ public final class WitnessClient implements WitnessTransport, AutoCloseable {
       try (MemberAuthentication authentication =
           new MemberAuthentication(Objects.requireNonNullElse(config.secret(), ""))) {
         input =
-new GuardClient(sockets, authentication).sendRequest(opened, address, GuardProtocol.OPEN_WITNESS).input();
+            new GuardClient(sockets, authentication)
+                .sendRequest(opened, address, GuardProtocol.OPEN_WITNESS)
+                .input();
       }
       WitnessConnection established = new WitnessConnection(opened, input);
       opened.getOutputStream().write(Ints.toByteArray(witnessId));
@@ -176,12 +174,15 @@ new GuardClient(sockets, authentication).sendRequest(opened, address, GuardProto
     }
 
     private Optional<MemberAddress> findKnownAddress() {
-      return Optional.ofNullable(registry).map(found -> found.known().addressesById().get(witnessId));
+      return Optional.ofNullable(registry)
+          .map(found -> found.known().addressesById().get(witnessId));
     }
 
     private void recordFailure(Exception cause) {
       String witness =
-          findKnownAddress().map(address -> address.getGuardAddress().toString()).orElse(Integer.toString(witnessId));
+          findKnownAddress()
+              .map(address -> address.getGuardAddress().toString())
+              .orElse(Integer.toString(witnessId));
       failure = new IOException("cannot reach witness=%s: %s".formatted(witness, cause), cause);
       if (failureCount++ == 0 && !closed.isDone()) {
         LOG.warn("{}", failure.getMessage());

@@ -7,9 +7,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /**
- * The framing of a witness connection: a 4-byte length, then the payload. The client starts with the id that it expects, and a frame
- * with the chroot of its warehouse. The server answers every frame, in order; it answers the first
- * frame and an empty one, which is a keep-alive, with an empty frame.
+ * The framing of a witness connection: a 4-byte length, then the payload. The client starts with
+ * the id that it expects, and a frame with the chroot of its warehouse. The server answers every
+ * frame, in order; it answers the first frame and an empty one, which is a keep-alive, with an
+ * empty frame.
  */
 final class WitnessFrames {
   static final int MAX_PAYLOAD_BYTES = 32 << 10;

@@ -77,7 +77,8 @@ final class WitnessServer implements AutoCloseable {
     try (socket) {
       socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
       OutputStream output = socket.getOutputStream();
-      Witness witness = getWitness(input.readInt(), new String(WitnessFrames.readFrame(input), UTF_8));
+      Witness witness =
+          getWitness(input.readInt(), new String(WitnessFrames.readFrame(input), UTF_8));
       WitnessFrames.writeFrame(output, WitnessFrames.EMPTY);
       while (true) {
         byte[] request = WitnessFrames.readFrame(input);
@@ -101,8 +102,7 @@ final class WitnessServer implements AutoCloseable {
     return witnessesByChroot.computeIfAbsent(
         chroot,
         _ -> {
-          catalogs.add(
-              ZooKeeperCatalog.connect(config.createClientConfig(members, chroot)));
+          catalogs.add(ZooKeeperCatalog.connect(config.createClientConfig(members, chroot)));
           return new Witness(
               catalogs.getLast(), new SecureRandom().nextLong(), MonotonicClock.SYSTEM);
         });

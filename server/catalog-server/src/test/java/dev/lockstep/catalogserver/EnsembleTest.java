@@ -89,7 +89,9 @@ abstract class EnsembleTest {
   Catalog connect(int... memberIndexes) {
     CatalogServerConfig config = ensemble.getConfig(0);
     List<MemberAddress> servers =
-        Arrays.stream(memberIndexes).mapToObj(index -> ensemble.getConfig(index).getOwnAddress()).toList();
+        Arrays.stream(memberIndexes)
+            .mapToObj(index -> ensemble.getConfig(index).getOwnAddress())
+            .toList();
     return ZooKeeperCatalog.connect(
         config.createClientConfig(servers, ZooKeeperCatalogConfig.DEFAULT_CHROOT));
   }

@@ -1,9 +1,9 @@
 package dev.lockstep.catalogserver;
 
-import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.commit.runtime.SlownessDetector;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.commit.runtime.SlownessDetector;
+import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

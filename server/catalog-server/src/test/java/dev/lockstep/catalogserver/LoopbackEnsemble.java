@@ -18,18 +18,22 @@ final class LoopbackEnsemble implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int SPARE_COUNT = 4;
+  private static final int SPARE_COUNT = 2;
 
   private final List<CatalogServerConfig> configs;
   private final int memberCount;
   private final Map<Integer, CatalogServer> runningMembers = new TreeMap<>();
 
-  /** Configures the members, each with a subdirectory of {@code directory}, but starts none.
-   * The next indexes are those of processes that can be added. */
+  /**
+   * Configures the members, each with a subdirectory of {@code directory}, but starts none. The
+   * next indexes are those of processes that can be added.
+   */
   LoopbackEnsemble(Path directory, int memberCount, @Nullable TlsFiles tls) {
     int basePort =
         LoopbackPorts.findBasePort(
-            IntStream.range(0, (memberCount + SPARE_COUNT) * MemberAddress.PORT_COUNT).boxed().toList(),
+            IntStream.range(0, (memberCount + SPARE_COUNT) * MemberAddress.PORT_COUNT)
+                .boxed()
+                .toList(),
             new Random());
     List<MemberAddress> members =
         IntStream.range(0, memberCount + SPARE_COUNT)

@@ -53,7 +53,8 @@ final class MemberChangeTest extends EnsembleTest {
     restoreDisk(1, oldDisk);
 
     // Without the stored list, these would be all members.
-    List<CatalogServer> formerMembers = IntStream.range(0, 3).mapToObj(ensemble::startMember).toList();
+    List<CatalogServer> formerMembers =
+        IntStream.range(0, 3).mapToObj(ensemble::startMember).toList();
     assertWaits(formerMembers.get(0), "is unreachable");
     assertWaits(formerMembers.get(1), "is unreachable");
     assertWaits(formerMembers.get(2), "is not among the members");
@@ -81,8 +82,10 @@ final class MemberChangeTest extends EnsembleTest {
     ensemble.stopMember(2);
     awaitQuorum(0, 1);
 
-    assertThatThrownBy(() -> changeMembers(List.of(), List.of(1))).hasMessageContaining("no majority");
-    assertThatThrownBy(() -> changeMembers(List.of(), List.of(3))).hasMessageContaining("not among the members");
+    assertThatThrownBy(() -> changeMembers(List.of(), List.of(1)))
+        .hasMessageContaining("no majority");
+    assertThatThrownBy(() -> changeMembers(List.of(), List.of(4)))
+        .hasMessageContaining("not among the members");
 
     writeEntry(0, 1);
   }
@@ -91,7 +94,8 @@ final class MemberChangeTest extends EnsembleTest {
   void electsAnotherLeaderAfterAResignation() throws Exception {
     ensemble = LoopbackEnsemble.bootstrap(directory, 3);
     writeEntry(0);
-    List<EmbeddedPeer> peers = IntStream.range(0, 3).mapToObj(index -> ensemble.startMember(index).getPeer()).toList();
+    List<EmbeddedPeer> peers =
+        IntStream.range(0, 3).mapToObj(index -> ensemble.startMember(index).getPeer()).toList();
     EmbeddedPeer leader = peers.stream().filter(EmbeddedPeer::isLeader).findFirst().orElseThrow();
 
     leader.resignLeadership();

@@ -1,7 +1,5 @@
 package dev.lockstep.catalogserver;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.api.Test;
 
 /** A different option {@code members} would count other majorities, so it changes nothing. */

@@ -1,6 +1,5 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.cli.role.CatalogMembersCommand;
 import dev.lockstep.cli.client.BackupCommand;
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
@@ -28,6 +27,7 @@ import dev.lockstep.cli.cluster.PrepareCommand;
 import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cli.role.CatalogCommand;
+import dev.lockstep.cli.role.CatalogMembersCommand;
 import dev.lockstep.cli.role.NodeCommand;
 import dev.lockstep.cli.role.StoreCommand;
 import dev.lockstep.cli.role.StoreMembersCommand;

@@ -104,7 +104,8 @@ public final class Simulation {
     startLoad(Duration.ofMillis(700), reader::createPin);
     world.observer().setSwapListener(version -> controller.execute(() -> raceSwap(version)));
     if (controller.getRandom().nextInt(3) == 0) {
-      startArrivals(MEAN_MEMBER_CHANGE_GAP, () -> world.witnesses().changeMembers(controller.getRandom()));
+      startArrivals(
+          MEAN_MEMBER_CHANGE_GAP, () -> world.witnesses().changeMembers(controller.getRandom()));
     }
     RestoreCheck restore = new RestoreCheck(world.store(), world.observer(), world.history());
     startArrivals(MEAN_RESTORE_CHECK_GAP, () -> restore.checkRestore(adapter, controller));

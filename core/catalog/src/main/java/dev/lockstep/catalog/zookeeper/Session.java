@@ -1,6 +1,5 @@
 package dev.lockstep.catalog.zookeeper;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -10,6 +9,7 @@ import dev.lockstep.common.MonotonicClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,5 @@
 package dev.lockstep.catalog.zookeeper;
 
-import java.net.InetSocketAddress;
 import com.google.common.base.Throwables;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.catalog.CatalogPaths;
@@ -12,6 +11,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.RemoteClock;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import java.util.Objects;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -24,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -92,7 +92,9 @@ public record RootEntry(
     if (nextWitnesses != null) {
       record
           .setIncarnation(nextWitnesses.incarnation())
-          .setWitnessCount(nextWitnesses.ids().size()).addAllWitnessIds(nextWitnesses.ids()).addAllPreviousWitnessIds(nextWitnesses.previousIds());
+          .setWitnessCount(nextWitnesses.ids().size())
+          .addAllWitnessIds(nextWitnesses.ids())
+          .addAllPreviousWitnessIds(nextWitnesses.previousIds());
     }
     return next.toBytes().concat(record.build().toByteString());
   }

@@ -1,8 +1,8 @@
 package dev.lockstep.commit.witness;
 
-import java.util.List;
 import dev.lockstep.catalog.Catalog;
 import dev.lockstep.common.MonotonicClock;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The only witness of a catalog that is in this process. Thread-safe. */

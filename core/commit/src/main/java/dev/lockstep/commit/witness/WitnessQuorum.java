@@ -1,6 +1,5 @@
 package dev.lockstep.commit.witness;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.lockstep.commit.proto.DatasetReference;
 import dev.lockstep.commit.proto.PackDelta;
 import dev.lockstep.commit.proto.PublishedDatasets;
@@ -33,8 +32,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -232,7 +231,10 @@ public final class WitnessQuorum {
         }
         case QuorumRound.Obsolete _ -> {
           activeSet.updateAndGet(
-              active -> active != null && active.incarnation() == witnesses.incarnation() ? null : active);
+              active ->
+                  active != null && active.incarnation() == witnesses.incarnation()
+                      ? null
+                      : active);
           throw new ObsoleteWitnessesException();
         }
         case QuorumRound.Failed(String cause) -> {
@@ -279,8 +281,7 @@ public final class WitnessQuorum {
   private List<CompletableFuture<byte[]>> broadcastRequest(
       WitnessSet witnesses, WitnessRequest.Builder request) {
     byte[] encoded = request.setIncarnation(witnesses.incarnation()).build().toByteArray();
-    return witnesses.ids().stream().map(id -> transport.sendRequest(id, encoded))
-        .toList();
+    return witnesses.ids().stream().map(id -> transport.sendRequest(id, encoded)).toList();
   }
 
   private static List<String> toKeys(List<String> datasetNames) {

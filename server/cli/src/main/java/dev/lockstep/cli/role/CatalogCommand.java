@@ -1,22 +1,14 @@
 package dev.lockstep.cli.role;
 
 import dev.lockstep.catalogserver.CatalogServer;
-import dev.lockstep.catalogserver.CatalogServerConfig;
-import dev.lockstep.catalogserver.MemberAddress;
 import dev.lockstep.cli.option.ConfigFileOption;
-import dev.lockstep.cli.option.TlsOptions;
 import dev.lockstep.common.CarrierWatchdog;
 import dev.lockstep.common.LockstepException;
-import dev.lockstep.common.Zones;
-import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code lockstep catalog}. */
 @Command(

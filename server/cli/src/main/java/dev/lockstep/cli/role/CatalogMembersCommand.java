@@ -55,7 +55,8 @@ public final class CatalogMembersCommand implements Callable<Integer> {
     CatalogServerConfig config = options.createConfig();
     List<MemberAddress> added = addedAddresses.stream().map(MemberAddress::parse).toList();
     List<MemberAddress> removed = removedAddresses.stream().map(MemberAddress::parse).toList();
-    try (CatalogMembers members = new CatalogMembers(config.createClientConfig(config.members(), chroot))) {
+    try (CatalogMembers members =
+        new CatalogMembers(config.createClientConfig(config.members(), chroot))) {
       members.changeMembers(added, removed);
       printMembers(members.listMembers(), config.members());
     }
@@ -75,7 +76,10 @@ public final class CatalogMembersCommand implements Callable<Integer> {
         .map(MemberInfo::zone)
         .filter(zone -> !zone.isEmpty())
         .distinct()
-        .filter(zone -> 2 * members.stream().filter(member -> member.zone().equals(zone)).count() >= members.size())
+        .filter(
+            zone ->
+                2 * members.stream().filter(member -> member.zone().equals(zone)).count()
+                    >= members.size())
         .forEach(zone -> output.printf("Without zone=%s, the catalog has no quorum.%n", zone));
     List<MemberAddress> addresses = members.stream().map(MemberInfo::address).toList();
     if (!addresses.equals(configuredAddresses)) {

@@ -1,20 +1,12 @@
 package dev.lockstep.cli.role;
 
-import dev.lockstep.catalogserver.CatalogServer;
 import dev.lockstep.catalogserver.CatalogServerConfig;
 import dev.lockstep.catalogserver.MemberAddress;
-import dev.lockstep.cli.option.ConfigFileOption;
 import dev.lockstep.cli.option.TlsOptions;
-import dev.lockstep.common.CarrierWatchdog;
-import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.Zones;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -40,7 +32,7 @@ final class CatalogOptions {
       defaultValue = "127.0.0.1:2181",
       description =
           "The advertised addresses of all 1, 3 or 5 members, in the same order on each. A member to"
- + " add lists the others and itself. A member"
+              + " add lists the others and itself. A member"
               + " uses PORT to PORT+3 (default: ${DEFAULT-VALUE}).")
   private List<String> members = List.of();
 

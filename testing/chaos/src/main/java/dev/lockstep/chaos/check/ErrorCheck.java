@@ -36,7 +36,7 @@ final class ErrorCheck {
             case TIMESTAMP ->
                 call.hasError("VERSION_EXPIRED", "VERSION_NOT_FOUND", "TABLE_NOT_FOUND");
             case VERSION -> call.hasError("VERSION_EXPIRED");
-            case LATEST, MIN_VERSION, PIN, TAG ->
+            case LATEST, STALE, MIN_VERSION, PIN, TAG ->
                 call.hasError("VERSION_EXPIRED", "VERSION_NOT_FOUND");
           };
       default -> false;

@@ -22,6 +22,8 @@ public enum Promise {
   TIMESTAMP_ORDER,
   /** P4: reads and commits are ordered after every version acknowledged before them. */
   FRESHNESS,
+  /** P4: a stale read is no older than it reports, and than its request allows. */
+  STALENESS_BOUND,
   /** P5: a dead writer's intent is resolved within 30 s, and cannot commit once discarded. */
   INTENT_RECOVERY,
   /** P6: a key has one outcome, and a version has one key. */

@@ -33,6 +33,8 @@ final class RetentionCheck {
     this.violations = violations;
     timeline.listEvents(Selection.class).stream()
         .filter(selection -> selection.call().isSuccess())
+        // A stale read writes no pin.
+        .filter(selection -> selection.selector().kind() != Selector.Kind.STALE)
         .forEach(this::indexSelection);
     for (Timeline.Decision decision : timeline.getDecisions()) {
       Submission submission = decision.submission();
@@ -86,7 +88,7 @@ final class RetentionCheck {
     Selector selector = selection.selector();
     return switch (selector.kind()) {
       // The recorder asks only for versions that exist, and deletes a tag after its last read.
-      case LATEST, MIN_VERSION, TAG -> true;
+      case LATEST, STALE, MIN_VERSION, TAG -> true;
       case VERSION -> isCovered(selection.call(), usesByVersion.get(selector.version()));
       case PIN -> isCovered(selection.call(), usesByPin.get(selector.argument()));
       case TIMESTAMP -> isCovered(selection.call(), usesByTimestamp.get(selector.argument()));

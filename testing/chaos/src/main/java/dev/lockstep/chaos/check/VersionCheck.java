@@ -7,6 +7,7 @@ import dev.lockstep.chaos.history.Selector;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** P3 and P4: every response has a version that its selector and real time allow. */
 final class VersionCheck {
@@ -68,6 +69,7 @@ final class VersionCheck {
       case LATEST ->
           checkFreshness(
               selection, timeline.getMaxVersionBefore(selection.call().startMicros()), violations);
+      case STALE -> checkStaleness(selection, timeline, violations);
       case MIN_VERSION -> checkFreshness(selection, selector.version(), violations);
       case VERSION, PIN, TAG ->
           violations.checkPromise(
@@ -75,6 +77,22 @@ final class VersionCheck {
       // A timestamp is on the cluster's clock, so it can only be compared with other timestamps.
       case TIMESTAMP -> {}
     }
+  }
+
+  /** The version was the latest at most {@code staleness_ms} before the request was sent. */
+  private static void checkStaleness(
+      Selection selection, Timeline timeline, Violations violations) {
+    long stalenessMillis = Long.parseLong(selection.selector().argument());
+    long minVersion =
+        timeline.getMaxVersionBefore(
+            selection.call().startMicros() - TimeUnit.MILLISECONDS.toMicros(stalenessMillis));
+    violations.checkPromise(
+        Promise.STALENESS_BOUND,
+        stalenessMillis <= selection.selector().version() && selection.version() >= minVersion,
+        "expected version>=%d and staleness_ms<=%d: %s",
+        minVersion,
+        selection.selector().version(),
+        selection);
   }
 
   private static void checkFreshness(Selection selection, long minVersion, Violations violations) {

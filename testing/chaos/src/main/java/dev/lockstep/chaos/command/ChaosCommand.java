@@ -76,6 +76,7 @@ public final class ChaosCommand implements CommandPlugin {
     ClusterOptions options =
         ClusterOptions.DEFAULTS
             .withProcessCounts(PROCESSES_PER_ROLE, PROCESSES_PER_ROLE, PROCESSES_PER_ROLE)
+            .withZoneCount(PROCESSES_PER_ROLE)
             .withStoreProfile(storeProfile)
             .withRetention(load.retention)
             // The least memory that DuckDB takes, for a spill limit of 4 GiB.

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -62,6 +63,8 @@ final class FaultInjector {
   /** Returns once the fault is undone. Its targets may still be catching up. */
   String injectFault(FaultKind kind) throws IOException, InterruptedException, SQLException {
     LifecycleFaults lifecycle = new LifecycleFaults(cluster, admin, duration);
+    AvailabilityFaults availability = new AvailabilityFaults(cluster, admin, duration);
+    MemberChangeFaults members = new MemberChangeFaults(cluster, namespaces, directory, duration);
     List<String> everyone = cluster.getProcessNames();
     return switch (kind) {
       case NODE_KILL -> killProcesses(pickOtherNode());
@@ -114,6 +117,15 @@ final class FaultInjector {
       case STORE_EMPTY_DISK -> wipeDisk(pickProcess(Role.STORE));
       case CATALOG_RESTORE -> lifecycle.restoreCatalog(directory);
       case STORE_OUTAGE_AT_START -> lifecycle.restartDuringStoreOutage(pickOtherNode());
+      case NODE_SLOW -> availability.throttleProcess(pickOtherNode());
+      case SEQUENCER_SLOW -> availability.throttleProcess(findSequencer());
+      case CATALOG_LEADER_SLOW -> availability.throttleProcess(findCatalogLeader());
+      case STORE_SLOW -> availability.throttleProcess(pickProcess(Role.STORE));
+      case CATALOG_OUTAGE -> availability.freezeCatalog(pickProcess(Role.CATALOG));
+      case STORE_OUTAGE -> availability.freezeStore();
+      case CATALOG_MEMBER_CHANGE -> members.replaceCatalogMember(pickProcess(Role.CATALOG));
+      case STORE_MEMBER_CHANGE -> members.addAndRemoveStoreMember(pickProcess(Role.STORE));
+      case ZONE_LOSS -> loseZone(pickProcess(Role.NODE));
       case EVERY_ROLE_KILL ->
           killProcesses(findSequencer(), findCatalogLeader(), pickProcess(Role.STORE));
       default -> new RequestFaults(admin, random, duration).injectFault(kind);
@@ -197,6 +209,26 @@ final class FaultInjector {
     Thread.sleep(duration);
     setLinksBlocked(name, others, direction, false);
     return name + " " + direction + " " + others;
+  }
+
+  private String loseZone(String node) throws IOException, InterruptedException {
+    String zone = cluster.getProcessConfig(node).get("zone");
+    List<String> others = new ArrayList<>(cluster.getProcessNames());
+    List<String> names =
+        others.stream()
+            .filter(name -> Objects.equals(zone, cluster.getProcessConfig(name).get("zone")))
+            .toList();
+    others.removeAll(names);
+    for (String name : names) {
+      setLinksBlocked(name, others, Direction.BOTH, true);
+    }
+    try {
+      return killProcesses(names.toArray(String[]::new));
+    } finally {
+      for (String name : names) {
+        setLinksBlocked(name, others, Direction.BOTH, false);
+      }
+    }
   }
 
   private String isolateSequencerWithOneStandby() throws IOException, InterruptedException {

@@ -6,6 +6,8 @@ import java.util.Locale;
 enum FaultKind {
   NODE_KILL,
   NODE_PAUSE,
+  /** The process is stopped for nine tenths of the time. */
+  NODE_SLOW,
   NODE_OLD_DISK,
   NODE_EMPTY_DISK,
   NODE_PARTITION,
@@ -45,6 +47,7 @@ enum FaultKind {
   SEQUENCER_KILL,
   SEQUENCER_DRAIN,
   SEQUENCER_PAUSE,
+  SEQUENCER_SLOW,
   SEQUENCER_PARTITION,
   SEQUENCER_ONE_WAY,
   /** The sequencer loses all processes of one role, and keeps the others. */
@@ -55,6 +58,11 @@ enum FaultKind {
   TWO_NODE_KILL,
   CATALOG_LEADER_KILL,
   CATALOG_LEADER_PAUSE,
+  CATALOG_LEADER_SLOW,
+  /** A majority of the members is frozen. */
+  CATALOG_OUTAGE,
+  /** A member is removed, and added again with an empty disk. */
+  CATALOG_MEMBER_CHANGE,
   /** The leader loses its followers while nodes still reach it, so it can serve stale reads. */
   CATALOG_PARTITION,
   CATALOG_ONE_WAY,
@@ -74,6 +82,11 @@ enum FaultKind {
   EVERY_WITNESS_KILL,
   STORE_KILL,
   STORE_PAUSE,
+  STORE_SLOW,
+  /** All members are frozen. */
+  STORE_OUTAGE,
+  /** A fourth member is added, and removed again. */
+  STORE_MEMBER_CHANGE,
   STORE_PARTITION,
   STORE_ONE_WAY,
   STORE_OLD_DISK,
@@ -82,6 +95,8 @@ enum FaultKind {
   STORE_EXPIRED_TOKEN,
   /** A node starts while the store refuses every request. */
   STORE_OUTAGE_AT_START,
+  /** A node, a catalog member and a store member die, and no peer gets a reset. */
+  ZONE_LOSS,
   /** The sequencer, the catalog leader and a store member die at once. */
   EVERY_ROLE_KILL;
 
@@ -98,6 +113,7 @@ enum FaultKind {
           CATALOG_PARTITION,
           CATALOG_ONE_WAY,
           WITNESS_PARTITION,
+          ZONE_LOSS,
           STORE_PARTITION,
           STORE_ONE_WAY ->
           true;

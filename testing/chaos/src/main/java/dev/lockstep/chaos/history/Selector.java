@@ -9,14 +9,16 @@ package dev.lockstep.chaos.history;
 public record Selector(Kind kind, long version, String argument) {
   public static final Selector LATEST = new Selector(Kind.LATEST, 0, "");
 
-  /** Except for {@code LATEST}, the request field of the same name. */
+  /** Except for {@code LATEST} and {@code STALE}, the request field of the same name. */
   public enum Kind {
     LATEST,
     MIN_VERSION,
     VERSION,
     PIN,
     TAG,
-    TIMESTAMP
+    TIMESTAMP,
+    /** A read of the latest version that has used its {@code max_staleness_ms}. */
+    STALE
   }
 
   /** Where a request states its selector. */
@@ -24,6 +26,11 @@ public record Selector(Kind kind, long version, String argument) {
     FIELD,
     COMMENT,
     SETTING
+  }
+
+  /** The argument is the {@code staleness_ms} of the response, and the version its limit. */
+  public static Selector forStaleRead(long stalenessMillis, long maxStalenessMillis) {
+    return new Selector(Kind.STALE, maxStalenessMillis, Long.toString(stalenessMillis));
   }
 
   public static Selector forVersion(long version) {

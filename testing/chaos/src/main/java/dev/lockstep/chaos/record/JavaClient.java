@@ -54,7 +54,7 @@ final class JavaClient implements AutoCloseable {
       QueryResult result =
           client.query(
               switch (selector.kind()) {
-                case LATEST -> query;
+                case LATEST, STALE -> query;
                 case MIN_VERSION -> query.atMinVersion(selector.version());
                 case VERSION -> query.atVersion(selector.version());
                 case PIN -> query.atPin(selector.argument());

@@ -2,6 +2,7 @@ package dev.lockstep.chaos.record;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.chaos.history.Call;
 import dev.lockstep.chaos.history.Event.Audit;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pages through every interface, and records a digest of each statement's rows. */
 final class PageReader {
+  /** Shorter than the longest faults, so that reads are both answered and refused. */
+  private static final long MAX_STALENESS_MILLIS = 8_000;
+
   private static final int PANEL_COUNT = 3;
   private static final Pattern AGGREGATED_FILES = Pattern.compile("aggregated_file_count=[1-9]");
 
@@ -106,6 +110,19 @@ final class PageReader {
 
   private static boolean usesPartialAggregates(Response plan) {
     return AGGREGATED_FILES.matcher(plan.body().toString()).find();
+  }
+
+  void readPageWithStaleness(RandomGenerator random) {
+    StalePageClient client =
+        (selector, statements, _) ->
+            session.sendRequest(
+                random,
+                "POST",
+                "/v1/query",
+                null,
+                Requests.encodePage(selector, statements)
+                    .put("max_staleness_ms", MAX_STALENESS_MILLIS));
+    readScans(client, Selector.LATEST, Form.FIELD, workload.generatePage(random), random);
   }
 
   void readRandomPage(RandomGenerator random) {
@@ -203,7 +220,13 @@ final class PageReader {
       results.add(
           selects.get(i).decodeResult(response.body().required("results").required(i), policy));
     }
-    Read read = new Read(response.call(), selector, form, response.getVersion(), results);
+    JsonNode staleness = response.body().path("staleness_ms");
+    Selector recorded =
+        staleness.isMissingNode()
+            ? selector
+            : Selector.forStaleRead(
+                staleness.asLong(), client instanceof StalePageClient ? MAX_STALENESS_MILLIS : 0);
+    Read read = new Read(response.call(), recorded, form, response.getVersion(), results);
     if (policy != null && isDenial(response.call(), selector)) {
       List<Table> tables = selects.stream().map(select -> select.scan().table()).toList();
       session.recordEvent(new Denial(response.call(), selector, tables));
@@ -221,4 +244,7 @@ final class PageReader {
     return call.hasError("ATTEMPT_DISCARDED")
         || (call.hasError("TABLE_NOT_FOUND") && selector.kind() != Selector.Kind.TIMESTAMP);
   }
+
+  /** The only client whose requests allow a stale answer. */
+  private interface StalePageClient extends PageClient {}
 }

@@ -139,6 +139,7 @@ public final class Recorder implements AutoCloseable {
     VersionHolder holder = new VersionHolder(session, reader, stopped);
     startStream(config.commitsPerSecond(), this::runWriter);
     startStream(config.readsPerSecond(), reader::readRandomPage);
+    startStream(config.readsPerSecond() / 8, reader::readPageWithStaleness);
     startStream(
         config.readsPerSecond() / 4,
         random -> reader.readTenantPage(Workload.pickElement(tenants, random), random));

@@ -41,7 +41,7 @@ final class Requests {
   static ObjectNode encodeSelector(Selector selector) {
     String field = selector.kind().name().toLowerCase(Locale.ROOT);
     return switch (selector.kind()) {
-      case LATEST -> createObject();
+      case LATEST, STALE -> createObject();
       case MIN_VERSION, VERSION -> createObject().put(field, selector.version());
       case PIN, TAG, TIMESTAMP -> createObject().put(field, selector.argument());
     };

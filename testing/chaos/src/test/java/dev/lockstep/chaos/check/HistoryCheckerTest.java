@@ -229,6 +229,25 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsStaleReadWithinItsBound() {
+    history.addRead(Selector.forStaleRead(1000, 1000), 1, createResult(EVENTS));
+    assertViolations();
+  }
+
+  @Test
+  void detectsReadThatIsOlderThanItReports() {
+    history.advanceTime(Duration.ofSeconds(2));
+    history.addRead(Selector.forStaleRead(1000, 5000), 1, createResult(EVENTS));
+    assertViolations(Promise.STALENESS_BOUND);
+  }
+
+  @Test
+  void detectsReadThatIsOlderThanItsRequestAllows() {
+    history.addRead(Selector.forStaleRead(1001, 1000), 1, createResult(EVENTS));
+    assertViolations(Promise.STALENESS_BOUND);
+  }
+
+  @Test
   void acceptsOldVersionInReadConcurrentWithCommit() {
     long startMicros = history.getTimeMicros();
     history.addCommit("second", 3, APPEND);

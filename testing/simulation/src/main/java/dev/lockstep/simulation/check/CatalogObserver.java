@@ -1,6 +1,5 @@
 package dev.lockstep.simulation.check;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lockstep.catalog.Catalog;
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;

@@ -1,10 +1,9 @@
 package dev.lockstep.simulation.check;
 
-import java.util.stream.Stream;
 import dev.lockstep.commit.warehouse.WitnessSet;
-import dev.lockstep.simulation.cluster.Witnesses;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Tracks the greatest version that a client was told of, and checks that no majority of the
@@ -48,7 +47,8 @@ public final class FreshnessCheck {
 
   /** Returns whether a read of the latest version could now return one below {@code minVersion}. */
   boolean isMajorityBelow(long minVersion) {
-    return setsByIncarnation.values().stream().anyMatch(set -> countBelow(set, minVersion) >= set.getMajority());
+    return setsByIncarnation.values().stream()
+        .anyMatch(set -> countBelow(set, minVersion) >= set.getMajority());
   }
 
   private long countBelow(WitnessSet witnesses, long minVersion) {

@@ -1,11 +1,6 @@
 package dev.lockstep.simulation.cluster;
 
 import dev.lockstep.commit.proto.WitnessRequest;
-import java.util.stream.IntStream;
-import java.util.random.RandomGenerator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import dev.lockstep.commit.proto.WitnessResponse;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.witness.Witness;
@@ -20,8 +15,12 @@ import dev.lockstep.simulation.runtime.Network;
 import dev.lockstep.simulation.runtime.Network.Link;
 import dev.lockstep.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The witnesses, each in a process of its own. A killed witness restarts, empty. */
 public final class Witnesses {
@@ -46,7 +45,7 @@ public final class Witnesses {
   private final CatalogServer catalog;
   private final FreshnessCheck freshness;
   private final NodeAdapter adapter;
-  private final Member[] members = new Member[PROCESS_COUNT];
+  private final List<Member> members = new ArrayList<>();
   private List<Integer> memberIds = IntStream.range(0, WITNESS_COUNT).boxed().toList();
   private Duration discoveryTime = Duration.ZERO;
   private long startCount;
@@ -57,7 +56,13 @@ public final class Witnesses {
     this.catalog = catalog;
     this.freshness = freshness;
     this.adapter = adapter;
-    Arrays.setAll(members, this::startMember);
+    startMembers(WITNESS_COUNT);
+  }
+
+  private void startMembers(int count) {
+    while (members.size() < count) {
+      members.add(startMember(members.size()));
+    }
   }
 
   /** Until {@code time} after the start of the run, the catalog appears to have no witnesses. */
@@ -68,12 +73,13 @@ public final class Witnesses {
   /** Gives the catalog one to five random members, which may share none with the previous ones. */
   public void changeMembers(RandomGenerator random) {
     List<Integer> ids = new ArrayList<>(IntStream.range(0, PROCESS_COUNT).boxed().toList());
+    startMembers(PROCESS_COUNT);
     Collections.shuffle(ids, random);
     memberIds = ids.stream().limit(random.nextInt(1, PROCESS_COUNT)).sorted().toList();
   }
 
   public SimulatedProcess getProcess(int witnessIndex) {
-    return members[witnessIndex].process();
+    return members.get(witnessIndex).process();
   }
 
   WitnessTransport connectClient(SimulatedProcess client) {
@@ -114,15 +120,18 @@ public final class Witnesses {
       process.execute(task);
     } else if (process.getRandom().nextBoolean()) {
       // Only the loss of a majority's memory shows how a witness restarts.
-      Arrays.stream(members).forEach(member -> member.process().killProcess());
+      List.copyOf(members).forEach(member -> member.process().killProcess());
     }
   }
 
   private byte[] handleRequest(int witnessIndex, byte[] request) {
-    byte[] encoded = members[witnessIndex].witness().handleRequest(request);
+    byte[] encoded = members.get(witnessIndex).witness().handleRequest(request);
     WitnessResponse response = Messages.parse(WitnessResponse.parser(), encoded);
     if (!response.getIsObsolete()) {
-      freshness.recordWitness(witnessIndex, Messages.parse(WitnessRequest.parser(), request).getIncarnation(), RootPointer.fromBytes(response.getPointer()).version());
+      freshness.recordWitness(
+          witnessIndex,
+          Messages.parse(WitnessRequest.parser(), request).getIncarnation(),
+          RootPointer.fromBytes(response.getPointer()).version());
     }
     return encoded;
   }
@@ -144,6 +153,6 @@ public final class Witnesses {
         .getLoop()
         .scheduleEvent(
             network.getFaults().drawDuration(MIN_RESTART_DELAY, MAX_RESTART_DELAY),
-            () -> members[witnessIndex] = startMember(witnessIndex));
+            () -> members.set(witnessIndex, startMember(witnessIndex)));
   }
 }

@@ -120,8 +120,7 @@ public final class IntentTable {
     }
     for (AttemptReference attempt : request.getOrphanedAttemptsList()) {
       findAttempt(attempt.getKey(), attempt.getAttemptId())
-          .filter(OpenIntent::isAwaited)
-          .ifPresent(OpenIntent::renewLease);
+          .ifPresent(OpenIntent::renewOrphanedLease);
     }
     return areAllOpen ? Responses.PENDING : Responses.ABSENT;
   }

@@ -65,6 +65,10 @@ public final class OpenIntent {
   private volatile List<StoredOutcome> earlierRefusals = List.of();
   private @Nullable Revision revision;
   private long renewedAtNanos;
+
+  /** When this term last heard from the owner, even if that did not renew the lease. */
+  private long contactNanos;
+
   private Duration downtime = Duration.ZERO;
   private @Nullable Deadline deferralDeadline;
   private long firstRefusingVersion = Long.MAX_VALUE;
@@ -76,6 +80,7 @@ public final class OpenIntent {
     this.intent = intent;
     this.clock = clock;
     this.renewedAtNanos = clock.getNanos();
+    this.contactNanos = renewedAtNanos;
   }
 
   public static List<OpenIntent> loadAll(Catalog catalog, MonotonicClock clock) {
@@ -252,8 +257,17 @@ public final class OpenIntent {
 
   synchronized void renewLease() {
     renewedAtNanos = clock.getNanos();
+    contactNanos = renewedAtNanos;
     downtime = Duration.ZERO;
     awaitedLeaseDeadline = null;
+  }
+
+  /** Renews the lease of an attempt whose client has disconnected, if a retry waits for it. */
+  synchronized void renewOrphanedLease() {
+    contactNanos = clock.getNanos();
+    if (awaitedLeaseDeadline != null) {
+      renewLease();
+    }
   }
 
   /**
@@ -261,12 +275,8 @@ public final class OpenIntent {
    */
   synchronized void markAwaited() {
     if (awaitedLeaseDeadline == null && intent.isRenewedByNode()) {
-      awaitedLeaseDeadline = Deadline.createAfter(clock, AWAITED_LEASE_DURATION);
+      awaitedLeaseDeadline = new Deadline(clock, contactNanos + AWAITED_LEASE_DURATION.toNanos());
     }
-  }
-
-  synchronized boolean isAwaited() {
-    return awaitedLeaseDeadline != null;
   }
 
   synchronized void restoreLeaseAge(LeaseAge age) {

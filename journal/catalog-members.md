@@ -1,0 +1,32 @@
+# Changing the catalog's members online
+
+## Problem
+
+Growing from three members to five took a restore, and 100 s of outage. Two things fixed the list: the start-up guard must ask every member, and the root entry counted the witnesses.
+
+## The members
+
+| Option | Decision |
+|---|---|
+| Rolling restarts with a new list | No: an old config file, like an old disk, would count another majority |
+| ZooKeeper's reconfiguration with its config files | No: they lie outside the history that the guard copies and retires |
+| **Its reconfiguration, with the list stored in each history** | Chosen |
+
+Until the first change, the options still decide, so that all members can move to other addresses. From then on, an address keeps its id for good, even after a failed addition. Otherwise two running processes could vote or witness under one id.
+
+A new member first follows without a vote. Adding it unseen would be simpler, but one member could then never grow to two.
+
+The guard takes the list of a running quorum. Without one it takes that of the most advanced history, asks those members, and repeats. A later change would have been acknowledged by a majority of that list, so one of them would have a more advanced history.
+That fails if a majority of a former list is rolled back and the options name no newer member, so the command tells the operator to update them.
+
+## The witnesses
+
+Nodes never reread the root entry while the witnesses answer, so the old set has to refuse them. The sequencer swaps in a new incarnation that also names the previous witnesses. Whoever reveals such a root first sends it to a majority of those,
+which drop the old incarnation. Every old majority then has one that refuses, and its reader returns to the catalog. A second swap omits the previous set.
+
+The simulation replaces the witnesses by random sets, even disjoint ones, and checks every set that was ever named. It catches a version that skips the previous witnesses.
+
+## A lost zone and a restart
+
+With one of three members lost, a second that restarts still waits for it. The survivor cannot rule out that the other two committed without it, and that the restarted disk has lost those writes.
+A flag to trust the disk would make that the operator's guess. Removing the lost member is the safe way: it works with two of three, and a later restart then needs only the survivor.
