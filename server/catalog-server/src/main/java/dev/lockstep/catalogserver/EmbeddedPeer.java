@@ -357,7 +357,7 @@ final class EmbeddedPeer implements AutoCloseable {
           }
         }
 
-        /** The option would also make ZooKeeper back up a config file, which does not exist. */
+        // The option would also make ZooKeeper back up a config file, which does not exist.
         @Override
         public boolean isReconfigEnabled() {
           return true;
