@@ -55,9 +55,7 @@ final class GuardProtocol {
     return "protocol=1 memberIndex=%d members=%s".formatted(memberIndex, members);
   }
 
-  /**
-   * Returns the option {@code members} of a guard, and throws unless it is that of {@code member}.
-   */
+  /** Returns the member list of a guard, and throws unless it is that of {@code member}. */
   static List<MemberAddress> parseGreeting(String greeting, MemberAddress member)
       throws IOException {
     Matcher matcher = GREETING_PATTERN.matcher(greeting);
