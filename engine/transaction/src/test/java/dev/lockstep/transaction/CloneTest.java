@@ -83,7 +83,7 @@ class CloneTest extends WarehouseTestBase {
   /** Both tables have the same index nodes and entry ids, but not the same deleted rows. */
   @Test
   void keepsTheRowsThatItsSourceDeletesLater() {
-    warehouse.execute("CREATE TABLE fleet.events (id INT, n INT)");
+    warehouse.execute("CREATE TABLE fleet.stops (id INT, n INT)");
     for (int commit = 0; commit < 5; commit++) {
       warehouse.commit(
           BaseVersion.LATEST,
@@ -91,17 +91,16 @@ class CloneTest extends WarehouseTestBase {
               .mapToObj(
                   id ->
                       TestWarehouse.createAppend(
-                          "fleet.events", "{'id':%d,'n':1},{'id':%d,'n':2}".formatted(id, id)))
+                          "fleet.stops", "{'id':%d,'n':1},{'id':%d,'n':2}".formatted(id, id)))
               .flatMap(
-                  append ->
-                      Stream.of(append, TestWarehouse.createDelete("fleet.events", "id = -1")))
+                  append -> Stream.of(append, TestWarehouse.createDelete("fleet.stops", "id = -1")))
               .toArray(Operation[]::new));
     }
     long version = warehouse.getLatestVersion();
-    warehouse.execute("DELETE FROM fleet.events WHERE n = 1");
-    assertThat(readTable("fleet.events")).hasSize(150);
+    warehouse.execute("DELETE FROM fleet.stops WHERE n = 1");
+    assertThat(readTable("fleet.stops")).hasSize(150);
 
-    warehouse.execute("CREATE TABLE fleet.old CLONE fleet.events AT VERSION " + version);
+    warehouse.execute("CREATE TABLE fleet.old CLONE fleet.stops AT VERSION " + version);
 
     assertThat(readTable("fleet.old")).hasSize(300);
   }
