@@ -55,7 +55,9 @@ public interface MaintenanceDuties {
     return Optional.empty();
   }
 
-  /** Returns the other nodes with this duty. Each has an equal instance in every result. */
+  /**
+   * Returns the other nodes with this duty, best first. Each has an equal instance in every result.
+   */
   default List<MergeHelper> listMergeHelpers() {
     return List.of();
   }

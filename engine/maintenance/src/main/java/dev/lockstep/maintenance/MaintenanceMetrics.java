@@ -12,6 +12,7 @@ public final class MaintenanceMetrics {
   public final LongAdder deletionVectorCount = new LongAdder();
   public final LongAdder sealStepCount = new LongAdder();
   public final LongAdder tierMergeCount = new LongAdder();
+  public final LongAdder delegatedMergeCount = new LongAdder();
   public final LongAdder outlierFileCount = new LongAdder();
   public final LongAdder adoptionCount = new LongAdder();
   public final LongAdder checkpointCount = new LongAdder();

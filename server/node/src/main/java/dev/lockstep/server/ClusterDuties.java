@@ -19,6 +19,9 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MergeHelper;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,10 +74,13 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
 
   @Override
   public List<MergeHelper> listMergeHelpers() {
-    return membership.getView().getMembers().stream()
+    List<Member> members = new ArrayList<>(membership.getView().getMembers());
+    Collections.shuffle(members);
+    return members.stream()
         .filter(
             member ->
                 member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()))
+        .sorted(Comparator.comparing(member -> member.duties().contains(Duty.QUERY)))
         .<MergeHelper>map(member -> new RemoteMergeHelper(rpcClient, member.rpcAddress()))
         .toList();
   }

@@ -13,7 +13,7 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Delegates tier merges to the node at {@code rpcAddress}. */
+/** Delegates merges to the node at {@code rpcAddress}. */
 record RemoteMergeHelper(RpcClient rpcClient, String rpcAddress) implements MergeHelper {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteMergeHelper.class);
 
@@ -27,9 +27,12 @@ record RemoteMergeHelper(RpcClient rpcClient, String rpcAddress) implements Merg
    * Several times the largest merge on a one-core node. Deletes on its inputs stay pending this
    * long.
    */
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration TIER_TIMEOUT = Duration.ofMinutes(5);
 
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+  /** Writers are throttled by the inputs of a seal step. */
+  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   static void registerHandler(RpcServer rpcServer, MergeHelper localHelper) {
     rpcServer.registerMethod(
@@ -38,6 +41,7 @@ record RemoteMergeHelper(RpcClient rpcClient, String rpcAddress) implements Merg
             BoolValue.of(
                 localHelper.runMerge(
                     new Task(
+                        Kind.valueOf(merge.getKind()),
                         new TableName(merge.getDataset(), merge.getTable()),
                         merge.getVersion(),
                         merge.getEntryId()))));
@@ -47,13 +51,15 @@ record RemoteMergeHelper(RpcClient rpcClient, String rpcAddress) implements Merg
   public boolean runMerge(Task task) {
     DelegatedMerge merge =
         DelegatedMerge.newBuilder()
+            .setKind(task.kind().name())
             .setDataset(task.table().dataset())
             .setTable(task.table().name())
             .setVersion(task.version())
             .setEntryId(task.entryId())
             .build();
     try {
-      return rpcClient.call(rpcAddress, RUN_MERGE, merge, TIMEOUT, SILENCE_TIMEOUT).getValue();
+      Duration timeout = task.kind() == Kind.SEAL ? SEAL_TIMEOUT : TIER_TIMEOUT;
+      return rpcClient.call(rpcAddress, RUN_MERGE, merge, timeout, SILENCE_TIMEOUT).getValue();
     } catch (LockstepException e) {
       LOG.info(
           "the node at rpcAddress={} did not finish a merge of table {}: {}",

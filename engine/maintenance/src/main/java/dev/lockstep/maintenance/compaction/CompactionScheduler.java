@@ -145,7 +145,14 @@ public final class CompactionScheduler {
     this.ownership = new TableOwnership(duties, context.scheduler());
     this.metrics = metrics;
     this.largeRewrites = new LargeRewrites(context, compactor, ownership, duties, metrics);
-    this.tierSteps = new TierSteps(context, compactor.getTierMerger(), ownership, duties, metrics);
+    this.tierSteps =
+        new TierSteps(
+            context,
+            compactor.getTierMerger(),
+            ownership,
+            largeRewrites::areSealsBehind,
+            duties,
+            metrics);
     this.listedAtNanos = context.scheduler().getNanos() - MAX_LISTING_INTERVAL.toNanos();
     this.timeline = new PointerTimeline(context.scheduler(), getIdleAge(RetentionPolicy.DEFAULT));
   }
@@ -268,6 +275,7 @@ public final class CompactionScheduler {
     boolean fullRound =
         context.scheduler().hasElapsed(state.lastFullRoundNanos, getFullRoundInterval());
     if (dataset.equals(fullRound ? state.settled : state.checked)
+        && tierSteps.countDueFiles(state.tableIds) == 0
         && !context
             .scheduler()
             .hasElapsed(state.lastFullRoundNanos, DatasetCompactor.ERASURE_CHECK_INTERVAL)) {
@@ -415,7 +423,11 @@ public final class CompactionScheduler {
 
   /** Returns what runs the merges that other nodes delegate to this one. */
   public MergeHelper getMergeHelper() {
-    return tierSteps;
+    return task ->
+        switch (task.kind()) {
+          case SEAL -> largeRewrites.runDelegatedStep(task);
+          case TIER -> tierSteps.runDelegatedStep(task);
+        };
   }
 
   /** Starts no further seal, major or tier step. */

@@ -12,6 +12,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.MergeHelper;
 import dev.lockstep.parquet.write.RowGroupLimits;
 import dev.lockstep.query.QueryEngine;
 import java.nio.file.Path;
@@ -309,6 +310,39 @@ public final class DatasetCompactor {
         });
   }
 
+  /** Returns the complete runs of {@code table} that pass {@code isAssigned} and have no step. */
+  int countWaitingRuns(Table table, LongPredicate isAssigned) {
+    return new SealPlanner(table, weights)
+        .countRuns(isAssigned, claims.createAvailabilityFilter(table));
+  }
+
+  /** Gives a run of {@code table} to {@code helper}, and returns whether it committed. */
+  boolean delegateRun(
+      Snapshot snapshot, Table table, LongPredicate isAssigned, MergeHelper helper) {
+    return runner.runStep(
+        snapshot,
+        table,
+        () -> findSealPlan(table, isAssigned),
+        plan -> runner.delegatePlan(snapshot, plan, MergeHelper.Kind.SEAL, helper));
+  }
+
+  /** Seals the run that another node has delegated, and returns whether it committed. */
+  boolean sealDelegatedRun(Snapshot snapshot, Table table, long entryId) {
+    return runner.runStep(
+        snapshot,
+        table,
+        () -> findSealPlan(table, id -> id == entryId),
+        plan -> {
+          runner.metrics().sealStepCount.increment();
+          return runner.commitPlan(snapshot, plan);
+        });
+  }
+
+  private Optional<CompactionPlan> findSealPlan(Table table, LongPredicate isAssigned) {
+    return new SealPlanner(table, weights)
+        .findPlan(isAssigned, claims.createAvailabilityFilter(table));
+  }
+
   /** Returns the steps that merge the sealed files of unkeyed tables. */
   public TierMerger getTierMerger() {
     return tierMerger;
@@ -319,17 +353,15 @@ public final class DatasetCompactor {
       Table table,
       Supplier<Optional<CompactionPlan>> planner,
       Runnable claimListener) {
-    Optional<CompactionPlan> plan = runner.claimPlan(snapshot, table, planner);
-    if (plan.isEmpty()) {
-      return false;
-    }
-    try {
-      claimListener.run();
-      runner.commitPlans(snapshot, List.of(plan.get()), Runnable::run);
-      return true;
-    } finally {
-      claims.releaseClaim(plan.get());
-    }
+    return runner.runStep(
+        snapshot,
+        table,
+        planner,
+        plan -> {
+          claimListener.run();
+          runner.commitPlan(snapshot, plan);
+          return true;
+        });
   }
 
   private Optional<CompactionPlan> findMajorPlan(Snapshot snapshot, Table table, long agedVersion) {

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
@@ -7,6 +8,8 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.MergeHelper;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -17,10 +20,15 @@ import java.util.function.Predicate;
  * the files that await a seal step, and a major step can take minutes. Thread-safe.
  */
 final class LargeRewrites {
+  /** Longer than the interval between the seal steps of a node that cannot keep up. */
+  private static final Duration BEHIND_PERIOD = Duration.ofSeconds(5);
+
+  private final Scheduler scheduler;
   private final DatasetCompactor compactor;
   private final TableOwnership ownership;
-  private final StepQueue sealQueue;
+  private final SharedSteps sealQueue;
   private final StepQueue majorQueue;
+  private volatile long behindAtNanos;
 
   /** Concurrent merges into one level would write overlapping key ranges. */
   private final Set<TableName> runningKeyedTables = ConcurrentHashMap.newKeySet();
@@ -31,11 +39,13 @@ final class LargeRewrites {
       TableOwnership ownership,
       MaintenanceDuties duties,
       MaintenanceMetrics metrics) {
+    this.scheduler = context.scheduler();
+    this.behindAtNanos = scheduler.getNanos() - BEHIND_PERIOD.toNanos();
     this.compactor = compactor;
     this.ownership = ownership;
     boolean isOnlyDuty = duties.isOnlyDuty();
     this.sealQueue =
-        new StepQueue(context, metrics, RewritePools.createStepPool("seal-", isOnlyDuty));
+        new SharedSteps(context, duties, metrics, RewritePools.createStepPool("seal-", isOnlyDuty));
     this.majorQueue =
         new StepQueue(
             context, metrics, RewritePools.createStepPool("major-compaction-", isOnlyDuty));
@@ -46,12 +56,41 @@ final class LargeRewrites {
     sealQueue.requestTable(name, this::runSealStep);
   }
 
-  /** The compactors of a dataset divide the runs of each table as they divide the tables. */
   private boolean runSealStep(Snapshot snapshot, Table table, Runnable claimListener) {
-    String name = table.getName().name();
+    LongPredicate isAssigned = createRunFilter(table);
+    return compactor.sealRun(
+        snapshot,
+        table,
+        isAssigned,
+        ownership.ownsTable(table),
+        () -> {
+          claimListener.run();
+          if (sealQueue.shareExcess(
+              table.getName(), compactor.countWaitingRuns(table, isAssigned), this::delegateRun)) {
+            behindAtNanos = scheduler.getNanos();
+          }
+        });
+  }
+
+  private boolean delegateRun(Snapshot snapshot, Table table, MergeHelper helper) {
+    return compactor.delegateRun(snapshot, table, createRunFilter(table), helper);
+  }
+
+  /** The compactors of a dataset divide the runs of each table as they divide the tables. */
+  private LongPredicate createRunFilter(Table table) {
     Predicate<String> isOwned = createOwnerFilter(table);
-    LongPredicate isAssigned = entryId -> isOwned.test(name + "/" + entryId);
-    return compactor.sealRun(snapshot, table, isAssigned, isOwned.test(name), claimListener);
+    return entryId -> isOwned.test(table.getName().name() + "/" + entryId);
+  }
+
+  /** Implements {@link MergeHelper#runMerge} for a seal step. */
+  boolean runDelegatedStep(MergeHelper.Task task) {
+    return sealQueue.runDelegatedStep(
+        task, (snapshot, table) -> compactor.sealDelegatedRun(snapshot, table, task.entryId()));
+  }
+
+  /** Returns whether more runs have lately waited than this node could start. */
+  boolean areSealsBehind() {
+    return !scheduler.hasElapsed(behindAtNanos, BEHIND_PERIOD);
   }
 
   /** Compacts the table {@code name} in the background, until no major step is due. */

@@ -23,6 +23,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.MergeHelper;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -131,22 +133,65 @@ record PlanRunner(
     return Optional.empty();
   }
 
+  /** Claims a plan, and returns the result of {@code step} for it, or false if nothing is due. */
+  boolean runStep(
+      Snapshot snapshot,
+      Table table,
+      Supplier<Optional<CompactionPlan>> planner,
+      Predicate<CompactionPlan> step) {
+    Optional<CompactionPlan> plan = claimPlan(snapshot, table, planner);
+    try {
+      return plan.filter(step).isPresent();
+    } finally {
+      plan.ifPresent(claims::releaseClaim);
+    }
+  }
+
+  /** Has {@code helper} run the claimed {@code plan}, and returns whether it committed. */
+  boolean delegatePlan(
+      Snapshot snapshot, CompactionPlan plan, MergeHelper.Kind kind, MergeHelper helper) {
+    long entryId = plan.listInputs().getFirst().id();
+    boolean isCommitted =
+        helper.runMerge(
+            new MergeHelper.Task(kind, plan.table().getName(), snapshot.getVersion(), entryId));
+    if (isCommitted) {
+      claims.recordSuccess(plan);
+    }
+    return isCommitted;
+  }
+
+  /** Runs the plan of a large rewrite on this thread, and returns whether it committed. */
+  boolean commitPlan(Snapshot snapshot, CompactionPlan plan) {
+    try (ScratchCopies copies = new ScratchCopies(context.store(), scratchDirectory)) {
+      ObjectStore store = context.store();
+      if (plan.writesKeyRanges()) {
+        copies.downloadFiles(plan.listInputs(), context.scheduler());
+        store = plan.table().getSchema().rollups().isEmpty() ? store : copies.wrapUploads(store);
+      }
+      BackgroundUploads uploads = new BackgroundUploads(store, BackgroundUploads.MAX_BYTES);
+      return !commitPlans(
+              snapshot,
+              List.of(plan),
+              Runnable::run,
+              file -> uploads.findContent(file).or(() -> copies.findContent(file)),
+              uploads)
+          .isEmpty();
+    }
+  }
+
   /**
    * Runs {@code plans}, which belong to one dataset, on {@code executor}, and returns those that
    * were committed. A failed rewrite is reported, and does not affect the others.
    */
   List<CompactionPlan> commitPlans(
       Snapshot snapshot, List<CompactionPlan> plans, Executor executor) {
-    if (plans.stream().noneMatch(CompactionPlan::writesKeyRanges)) {
-      return commitPlans(snapshot, plans, executor, _ -> Optional.empty(), context.store());
-    }
-    try (ScratchCopies copies = new ScratchCopies(context.store(), scratchDirectory)) {
-      plans.forEach(plan -> copies.downloadFiles(plan.listInputs(), context.scheduler()));
-      boolean hasRollups =
-          plans.stream().anyMatch(plan -> !plan.table().getSchema().rollups().isEmpty());
-      ObjectStore store = hasRollups ? copies.wrapUploads(context.store()) : context.store();
-      return commitPlans(snapshot, plans, executor, copies::findContent, store);
-    }
+    // An upload in the background could not fail only its own rewrite.
+    return commitPlans(
+        snapshot,
+        plans,
+        executor,
+        _ -> Optional.empty(),
+        new BackgroundUploads(context.store(), /* maxBytes= */ 0));
   }
 
   private List<CompactionPlan> commitPlans(
@@ -154,7 +199,7 @@ record PlanRunner(
       List<CompactionPlan> plans,
       Executor executor,
       Function<FileLocation, Optional<ByteBuffer>> copies,
-      ObjectStore outputStore) {
+      BackgroundUploads uploads) {
     Scheduler scheduler = context.scheduler();
     Map<FileLocation, byte[]> inputs = fetchInputs(plans);
     QueryContext queryContext =
@@ -167,17 +212,13 @@ record PlanRunner(
             .build();
     try (Attempt attempt = context.committer().openMaintenanceAttempt()) {
       Stager stager =
-          new Stager(
-              RewritePools.wrapUploads(outputStore),
-              attempt.getStagingPrefix(),
-              scratchDirectory,
-              scheduler.getRandom());
+          new Stager(uploads, attempt.getStagingPrefix(), scratchDirectory, scheduler.getRandom());
       List<Rewrite> rewrites =
           plans.stream()
               .map(
                   plan ->
                       CompletableFuture.supplyAsync(
-                          () -> rewriteTable(plan, queryContext, stager), executor))
+                          () -> rewriteTable(plan, queryContext, stager, uploads), executor))
               .toList()
               .stream()
               .flatMap(rewrite -> scheduler.getResult(rewrite).stream())
@@ -204,7 +245,7 @@ record PlanRunner(
   }
 
   private Optional<Rewrite> rewriteTable(
-      CompactionPlan plan, QueryContext queryContext, Stager stager) {
+      CompactionPlan plan, QueryContext queryContext, Stager stager, BackgroundUploads uploads) {
     try (var _ = plan.startJob(metrics.jobs);
         InternalSession session = engine.openSession(queryContext)) {
       long version =
@@ -260,8 +301,10 @@ record PlanRunner(
       for (FileEntry delete : plan.movedDeletes()) {
         changes.add(PackedDeletes.stageCopy(plan.table(), delete, context.store(), stager));
       }
+      uploads.awaitUploads();
       return Optional.of(new Rewrite(plan, changes));
     } catch (RuntimeException e) {
+      uploads.awaitCompletion();
       reportFailure(plan.table(), plan.listClaimedEntries(), e);
       return Optional.empty();
     }

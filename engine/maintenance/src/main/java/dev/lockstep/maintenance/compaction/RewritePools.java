@@ -1,11 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
-import dev.lockstep.common.Futures;
 import dev.lockstep.common.TimeSlices;
-import dev.lockstep.storage.ForwardingObjectStore;
-import dev.lockstep.storage.ObjectStore;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -36,19 +31,17 @@ final class RewritePools {
   }
 
   /** Returns a pool for large rewrites, which wait for the store for most of their time. */
-  static Executor createStepPool(String namePrefix, boolean isOnlyDuty) {
+  static ForkJoinPool createStepPool(String namePrefix, boolean isOnlyDuty) {
     int threadCount = countByHeap(HEAP_BYTES_PER_STEP, computeThreadCount(isOnlyDuty));
     return createPool(namePrefix, threadCount, countByHeap(HEAP_BYTES_PER_STEP, 2 * threadCount));
   }
 
   /** Returns a pool whose steps take scratch disk, and so do not multiply while they wait. */
-  static Executor createFixedPool(String namePrefix, int threadCount) {
-    return createPool(namePrefix, threadCount, /* waitingThreadCount= */ 0);
-  }
-
-  /** Returns how many of {@code threadCount} large rewrites the heap can run; at least one. */
-  static int limitStepThreads(int threadCount) {
-    return countByHeap(HEAP_BYTES_PER_STEP, Math.max(1, threadCount));
+  static ForkJoinPool createFixedPool(String namePrefix, int maxThreadCount) {
+    return createPool(
+        namePrefix,
+        countByHeap(HEAP_BYTES_PER_STEP, Math.max(1, maxThreadCount)),
+        /* waitingThreadCount= */ 0);
   }
 
   private static int countByHeap(long bytesPerThread, int maxCount) {
@@ -56,7 +49,8 @@ final class RewritePools {
   }
 
   /** Returns a pool that starts further rewrites while others wait for the store. */
-  private static Executor createPool(String namePrefix, int threadCount, int waitingThreadCount) {
+  private static ForkJoinPool createPool(
+      String namePrefix, int threadCount, int waitingThreadCount) {
     return new ForkJoinPool(
         threadCount,
         pool -> {
@@ -83,24 +77,5 @@ final class RewritePools {
   /** A node with other duties keeps half of its cores for them. */
   private static int computeThreadCount(boolean isOnlyDuty) {
     return Math.max(1, Runtime.getRuntime().availableProcessors() / (isOnlyDuty ? 1 : 2));
-  }
-
-  /** Returns a store whose uploads a pool recognizes as waiting, as it does a future. */
-  static ObjectStore wrapUploads(ObjectStore store) {
-    return new ForwardingObjectStore(store) {
-      @Override
-      public void putIfAbsent(String key, byte[] content) {
-        Futures.await(
-            CompletableFuture.runAsync(
-                () -> store.putIfAbsent(key, content), Thread::startVirtualThread));
-      }
-
-      @Override
-      public void putFileIfAbsent(String key, Path file) {
-        Futures.await(
-            CompletableFuture.runAsync(
-                () -> store.putFileIfAbsent(key, file), Thread::startVirtualThread));
-      }
-    };
   }
 }

@@ -120,6 +120,18 @@ final class SealPlanner {
                         table, inputs, CompactionPlan.Output.STANDALONE, /* level= */ 1));
   }
 
+  /** Returns how many runs {@link #findPlan} could plan whole. */
+  int countRuns(LongPredicate isAssigned, Predicate<FileEntry> isAvailable) {
+    return (int)
+        runs.stream()
+            .filter(
+                run ->
+                    isComplete(run)
+                        && isAssigned.test(run.getFirst().id())
+                        && run.stream().allMatch(isAvailable))
+            .count();
+  }
+
   private boolean isComplete(List<FileEntry> run) {
     return weights.sumWeights(run) >= weights.getSealWeight();
   }

@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 public final class TierMerger {
   /** Learns of a step's progress. */
   public interface Listener {
-    /** Gets the number of due groups, and of their files. */
-    default void recordDueWork(int groupCount, int fileCount) {}
+    /** Gets the number of due groups that no step has claimed, and the files of all due groups. */
+    default void recordDueWork(int availableGroupCount, int fileCount) {}
 
     /** Runs once the inputs are claimed, so that another step can start. */
     void recordClaim();
@@ -39,7 +39,7 @@ public final class TierMerger {
         _ -> true,
         listener,
         plan -> {
-          runner.commitPlans(snapshot, List.of(plan), Runnable::run);
+          runner.commitPlan(snapshot, plan);
           return true;
         });
   }
@@ -51,16 +51,7 @@ public final class TierMerger {
         table,
         _ -> true,
         () -> {},
-        plan -> {
-          boolean isCommitted =
-              helper.runMerge(
-                  new MergeHelper.Task(
-                      table.getName(), snapshot.getVersion(), plan.listInputs().getFirst().id()));
-          if (isCommitted) {
-            runner.claims().recordSuccess(plan);
-          }
-          return isCommitted;
-        });
+        plan -> runner.delegatePlan(snapshot, plan, MergeHelper.Kind.TIER, helper));
   }
 
   /** Merges the group that another node has delegated, and returns whether it committed. */
@@ -70,7 +61,7 @@ public final class TierMerger {
         table,
         group -> group.listEntries().getFirst().id() == entryId,
         () -> {},
-        plan -> !runner.commitPlans(snapshot, List.of(plan), Runnable::run).isEmpty());
+        plan -> runner.commitPlan(snapshot, plan));
   }
 
   private boolean runStep(
@@ -79,19 +70,14 @@ public final class TierMerger {
       Predicate<TierGroup> isSelected,
       Listener listener,
       Predicate<CompactionPlan> merge) {
-    CompactionPlan plan =
-        runner
-            .claimPlan(snapshot, table, () -> findPlan(snapshot, table, isSelected, listener))
-            .orElse(null);
-    if (plan == null) {
-      return false;
-    }
-    try {
-      listener.recordClaim();
-      return merge.test(plan);
-    } finally {
-      runner.claims().releaseClaim(plan);
-    }
+    return runner.runStep(
+        snapshot,
+        table,
+        () -> findPlan(snapshot, table, isSelected, listener),
+        plan -> {
+          listener.recordClaim();
+          return merge.test(plan);
+        });
   }
 
   private Optional<CompactionPlan> findPlan(
@@ -104,12 +90,15 @@ public final class TierMerger {
                 .findTierOrder(snapshot, table)
                 .map(order -> new TierPlanner(table, runner.weights(), order));
     List<TierGroup> groups = planner.map(TierPlanner::listDueGroups).orElse(List.of());
-    listener.recordDueWork(
-        groups.size(), groups.stream().mapToInt(group -> group.members().size()).sum());
     Predicate<FileEntry> isAvailable = runner.claims().createAvailabilityFilter(table);
-    return groups.stream()
+    List<TierGroup> availableGroups =
+        groups.stream()
+            .filter(group -> group.listEntries().stream().allMatch(isAvailable))
+            .toList();
+    listener.recordDueWork(
+        availableGroups.size(), groups.stream().mapToInt(group -> group.members().size()).sum());
+    return availableGroups.stream()
         .filter(isSelected)
-        .filter(group -> group.listEntries().stream().allMatch(isAvailable))
         .map(group -> planner.orElseThrow().createPlan(group))
         .filter(plan -> plan.listInputs().stream().allMatch(isAvailable))
         .findFirst();

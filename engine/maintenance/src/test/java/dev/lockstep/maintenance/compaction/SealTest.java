@@ -3,11 +3,18 @@ package dev.lockstep.maintenance.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.commit.retention.VersionSelector;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
+import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.MergeHelper;
+import dev.lockstep.storage.ForwardingObjectStore;
+import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -145,6 +152,70 @@ class SealTest {
                 snapshot, current, _ -> false, /* takesOverdueRuns= */ true, () -> {}))
         .isTrue();
     assertThat(countSealedFiles()).isOne();
+  }
+
+  @Test
+  void commitsNothingIfUploadFailsAfterItsWriterHasFinished(@TempDir Path directory) {
+    appendCommits(20);
+    MaintenanceContext context = warehouse.context;
+    ObjectStore failingStore =
+        new ForwardingObjectStore(context.store()) {
+          @Override
+          public void putIfAbsent(String key, byte[] content) {
+            throw new LockstepException(ErrorCode.UNAVAILABLE, "injected");
+          }
+        };
+    MaintenanceMetrics metrics = new MaintenanceMetrics();
+    DatasetCompactor compactor =
+        new DatasetCompactor(
+            new MaintenanceContext(
+                context.catalog(),
+                failingStore,
+                context.nodes(),
+                context.committer(),
+                context.heads(),
+                context.retention(),
+                context.snapshots(),
+                context.scheduler()),
+            warehouse.engine,
+            directory,
+            MaintenanceDuties.ALL,
+            metrics,
+            MAX_OUTPUT_BYTES);
+
+    assertThat(sealRun(compactor, warehouse.getLatest(), _ -> true, () -> {})).isTrue();
+
+    assertThat(metrics.failureCount.sum()).isOne();
+    assertThat(countSealedFiles()).isZero();
+  }
+
+  @Test
+  void skipsRunThatAnotherNodeIsSealing(@TempDir Path directory) {
+    DatasetCompactor other =
+        new DatasetCompactor(
+            warehouse.context,
+            warehouse.engine,
+            directory,
+            MaintenanceDuties.ALL,
+            warehouse.metrics,
+            MAX_OUTPUT_BYTES);
+    appendCommits(50);
+    Snapshot snapshot = warehouse.getLatest();
+    Table current = snapshot.getTable(table);
+    int runCount = warehouse.compactor.countWaitingRuns(current, _ -> true);
+    MergeHelper helper =
+        task -> {
+          assertThat(warehouse.compactor.countWaitingRuns(current, _ -> true))
+              .isEqualTo(runCount - 1);
+          assertThat(sealRun(warehouse.compactor, snapshot, _ -> true, () -> {})).isTrue();
+          return other.sealDelegatedRun(snapshot, current, task.entryId());
+        };
+
+    assertThat(warehouse.compactor.delegateRun(snapshot, current, _ -> true, _ -> false)).isFalse();
+    assertThat(warehouse.compactor.delegateRun(snapshot, current, _ -> true, helper)).isTrue();
+
+    assertThat(countSealedFiles()).isEqualTo(2);
+    assertThat(warehouse.compactor.countWaitingRuns(current, _ -> true)).isEqualTo(runCount - 2);
   }
 
   private boolean sealRun(

@@ -145,6 +145,8 @@ public final class ComponentMetrics {
     metrics.addCounter("seal_steps", "Merges of large commits started", source.sealStepCount::sum);
     metrics.addCounter("tier_merges", "Merges of history by key range", source.tierMergeCount::sum);
     metrics.addCounter(
+        "delegated_merges", "Merges committed for other nodes", source.delegatedMergeCount::sum);
+    metrics.addCounter(
         "adoption_steps",
         "Commits that adopted files of a shared index",
         source.adoptionCount::sum);
