@@ -145,6 +145,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [streamed-results](streamed-results.md): Streamed results of the Java executor
 - [kafka-sink](kafka-sink.md): The Kafka Connect sink
 - [kafka-truncation](kafka-truncation.md): Detecting a Kafka log that was truncated and has grown again
+- [kafka-transactions](kafka-transactions.md): Keeping a producer's transaction in one commit
 - [clones](clones.md): Clones reuse the restore
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows

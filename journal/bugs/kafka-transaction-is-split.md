@@ -15,13 +15,8 @@
 - The coordinator writes the markers to the partitions one by one. The `read_committed` end offsets of several partitions are therefore no consistent cut, even if one request reads them.
 - Two tasks commit separately, so one task would have to own all partitions.
 
-**Records that identify their transaction.** With an id and a record count in each record, or Debezium's transaction topic, one task could hold records back, and commit sets that are closed under both partition order and transactions. That is not built either. It needs answers to these cases, each of which would otherwise stop the connector for good:
+**Records that identify their transaction** in headers [commit together](../kafka-transactions.md).
 
-- A converter or transformation drops a member, or retention or `position set` starts in the middle of a transaction.
-- Transactions of several producers overlap in one partition without a gap. A position is one offset, so no cut exists.
-- One partition lags, so the others must pause one by one, while a transaction may still need their later records.
-- A refused batch is halved to find the invalid record, which must now stop at whole transactions.
-
-**Workaround.** Write everything that must agree as one record, and route it to several tables with `lockstep.tables`.
+**Workaround.** Add those headers. Or write everything that must agree as one record, and route it to several tables with `lockstep.tables`.
 
 **Test.** None. The fake topics have no transactions, and on a real broker the split depends on timing.

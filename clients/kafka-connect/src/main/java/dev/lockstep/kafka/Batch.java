@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
@@ -38,46 +39,80 @@ final class Batch {
 
   private int entryCount;
   private int recordCount;
+  private int recordGroupCount;
   private long byteCount;
 
   /**
-   * Takes up to {@code maxRecordCount} encoded records. One that adds columns is the last, because
-   * later ones were encoded without the types of those columns.
+   * Takes whole groups, with up to {@code maxRecordCount} encoded records unless the first has
+   * more. A record that adds columns is the last, because later ones were encoded without the types
+   * of those columns. If its group has others, the batch only adds the columns.
    *
-   * @throws DataException if the first entry fails the task
+   * @param groupEnds see {@link TransactionGroups#findGroupEnd}
+   * @throws DataException if the first group fails the task
    */
-  Batch(List<BufferEntry> buffer, int maxRecordCount) {
-    for (BufferEntry entry : buffer) {
-      Optional<DataException> error = entry.findError();
-      if (error.isPresent()) {
-        if (entryCount == 0) {
-          throw error.get();
-        }
+  Batch(List<BufferEntry> buffer, IntUnaryOperator groupEnds, int maxRecordCount) {
+    for (int end = groupEnds.applyAsInt(0); end > 0; end = groupEnds.applyAsInt(end)) {
+      if (!tryAddGroup(buffer.subList(entryCount, end), maxRecordCount)) {
         break;
       }
-      if (nextOffsets.size() == MAX_PARTITION_COUNT
-          && !nextOffsets.containsKey(entry.partition())) {
-        break;
+    }
+  }
+
+  private boolean tryAddGroup(List<BufferEntry> group, int maxRecordCount) {
+    int groupRecordCount = 0;
+    BufferEntry.Encoded columnAdder = null;
+    for (BufferEntry entry : group) {
+      Optional<DataException> error = entry.findError();
+      if (error.isPresent() && entryCount == 0) {
+        throw error.get();
+      }
+      if (error.isPresent()
+          || (nextOffsets.size() >= MAX_PARTITION_COUNT
+              && !nextOffsets.containsKey(entry.partition()))) {
+        return false;
       }
       if (entry.content() instanceof BufferEntry.Encoded encoded) {
-        if (recordCount == maxRecordCount
+        groupRecordCount++;
+        if (columnAdder == null && !encoded.addColumnStatements().isEmpty()) {
+          columnAdder = encoded;
+        }
+      }
+    }
+    if (groupRecordCount > 0
+        && recordCount > 0
+        && (recordCount + groupRecordCount > maxRecordCount
             || byteCount >= MAX_BYTES
             || writesByTable.size() >= MAX_TABLE_COUNT
-            || addsColumns()) {
-          break;
-        }
-        for (TableWrite write : encoded.writes()) {
-          writesByTable.computeIfAbsent(write.table(), absentKey -> new ArrayList<>()).add(write);
-        }
-        addColumnStatements.addAll(encoded.addColumnStatements());
-        recordCount++;
-      } else if (entry.content() instanceof BufferEntry.Reported reported) {
-        acknowledgements.add(reported.acknowledgement());
-      }
-      nextOffsets.put(entry.partition(), entry.nextOffset());
-      byteCount += entry.estimateBytes();
-      entryCount++;
+            || addsColumns())) {
+      return false;
     }
+    if (columnAdder != null && groupRecordCount > 1 && entryCount > 0) {
+      return false;
+    }
+    if (columnAdder != null) {
+      addColumnStatements.addAll(columnAdder.addColumnStatements());
+      if (groupRecordCount > 1) {
+        writesByTable.putIfAbsent(columnAdder.writes().get(0).table(), new ArrayList<>());
+        return false;
+      }
+    }
+    group.forEach(this::addEntry);
+    recordCount += groupRecordCount;
+    recordGroupCount += groupRecordCount > 0 ? 1 : 0;
+    return true;
+  }
+
+  private void addEntry(BufferEntry entry) {
+    if (entry.content() instanceof BufferEntry.Encoded encoded) {
+      for (TableWrite write : encoded.writes()) {
+        writesByTable.computeIfAbsent(write.table(), absentKey -> new ArrayList<>()).add(write);
+      }
+    } else if (entry.content() instanceof BufferEntry.Reported reported) {
+      acknowledgements.add(reported.acknowledgement());
+    }
+    nextOffsets.put(entry.partition(), entry.nextOffset());
+    byteCount += entry.estimateBytes();
+    entryCount++;
   }
 
   /** Returns whether the dead-letter queue has stored all invalid records of this batch. */
@@ -117,9 +152,12 @@ final class Batch {
     }
     Iterables.partition(deletedKeys, MAX_KEYS_PER_DELETE)
         .forEach(keys -> addDelete(table, keys, changes));
+    if (rows.isEmpty()) {
+      return;
+    }
     if (table.getKeyColumns().isEmpty()) {
       changes.appendRows(table.getName().toSql(), Lists.reverse(rows));
-    } else if (!rows.isEmpty()) {
+    } else {
       changes.upsertRows(table.getName().toSql(), Lists.reverse(rows));
     }
   }
@@ -166,6 +204,15 @@ final class Batch {
 
   boolean addsColumns() {
     return !addColumnStatements.isEmpty();
+  }
+
+  boolean isEmpty() {
+    return entryCount == 0 && !addsColumns();
+  }
+
+  /** Returns whether a smaller batch could have some of these records. */
+  boolean isDivisible() {
+    return recordGroupCount > 1;
   }
 
   int getEntryCount() {

@@ -9,7 +9,11 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** An uncommitted step of a partition to {@code nextOffset}. */
-record BufferEntry(TopicPartition partition, long nextOffset, Content content) {
+record BufferEntry(
+    TopicPartition partition,
+    long nextOffset,
+    Content content,
+    @Nullable TransactionMember transaction) {
   /** An exception with its causes and stack traces. */
   private static final int ERROR_BYTES = 8 << 10;
 

@@ -62,6 +62,7 @@ final class LoadSession implements AutoCloseable {
   private final MonotonicClock clock;
   private final StreamPositions positions;
   private final BatchPolicy policy;
+  private final TransactionGate gate;
   private final TableCache tables;
   private final RecordEncoder encoder;
   private final @Nullable ErrantRecordReporter reporter;
@@ -87,14 +88,15 @@ final class LoadSession implements AutoCloseable {
   /** Whether the partition limit ended the last batch, so that the buffer's rest is due. */
   private boolean hasBacklog;
 
-  /** The first entries of the buffer, up to the last one that keeps its consumed record. */
-  private int sourceEntryCount;
+  /** Whether an entry of the buffer keeps its consumed record. */
+  private boolean hasSource;
 
   LoadSession(TaskServices services, StreamPositions positions, BatchPolicy policy) {
     this.policy = policy;
     this.services = services;
     this.clock = services.clock();
     this.positions = positions;
+    this.gate = new TransactionGate(services.config(), clock);
     this.tables = new TableCache(services.client());
     this.reporter =
         services.config().toleratesErrors() ? services.context().errantRecordReporter() : null;
@@ -137,7 +139,7 @@ final class LoadSession implements AutoCloseable {
       checkIdlePartitions();
     }
     if (buffer.size() >= policy.getMaxRecordCount()
-        || sourceEntryCount > 0
+        || hasSource
         || hasBacklog
         || bufferedBytes >= Batch.MAX_BYTES
         || (!buffer.isEmpty()
@@ -152,17 +154,21 @@ final class LoadSession implements AutoCloseable {
     while (!buffer.isEmpty() && !clock.hasElapsed(startNanos, FLUSH_TIMEOUT)) {
       RunningCommit commit = runningCommit != null ? runningCommit : startCommit();
       Duration remaining = FLUSH_TIMEOUT.minusNanos(clock.getNanos() - startNanos);
-      if (!FutureResults.awaitCompletion(commit.isApplied, remaining)) {
+      if (commit == null || !FutureResults.awaitCompletion(commit.isApplied, remaining)) {
         return;
       }
       finishCommit(commit);
     }
   }
 
-  private RunningCommit startCommit() {
-    Batch batch = new Batch(buffer, policy.getMaxRecordCount());
+  /** Returns null if all entries wait for the rest of a transaction. */
+  private @Nullable RunningCommit startCommit() {
+    Batch batch =
+        new Batch(buffer, gate.arrangeGroups(buffer, bufferedBytes), policy.getMaxRecordCount());
     commitStartNanos = clock.getNanos();
-    return new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
+    return batch.isEmpty()
+        ? null
+        : new RunningCommit(batch, executor.submit(() -> commitBatch(batch)));
   }
 
   /** Adds {@code records}, and between them those of the same poll that the worker has rejected. */
@@ -219,14 +225,16 @@ final class LoadSession implements AutoCloseable {
     long offset = record.originalKafkaOffset();
     checkOffset(partition, offset);
     BufferEntry.Content content;
+    TransactionMember transaction = null;
     try {
+      transaction = gate.admitRecord(record);
       boolean keepsSource = reporter != null && policy.claimSource(partition, offset);
       content = encoder.encodeRecord(record, keepsSource);
-      sourceEntryCount = keepsSource ? buffer.size() + 1 : sourceEntryCount;
+      hasSource |= keepsSource;
     } catch (DataException e) {
       content = rejectRecord(record, partition, offset, e);
     }
-    addEntry(partition, offset + 1, content);
+    addEntry(new BufferEntry(partition, offset + 1, content, transaction));
   }
 
   private BufferEntry.Content rejectRecord(
@@ -254,10 +262,13 @@ final class LoadSession implements AutoCloseable {
   }
 
   private void addEntry(TopicPartition partition, long nextOffset, BufferEntry.Content content) {
-    BufferEntry entry = new BufferEntry(partition, nextOffset, content);
+    addEntry(new BufferEntry(partition, nextOffset, content, null));
+  }
+
+  private void addEntry(BufferEntry entry) {
     buffer.add(entry);
     bufferedBytes += entry.estimateBytes();
-    nextOffsets.put(partition, nextOffset);
+    nextOffsets.put(entry.partition(), entry.nextOffset());
   }
 
   /** Runs on the second thread, while the worker's thread leaves the positions unchanged. */
@@ -291,9 +302,15 @@ final class LoadSession implements AutoCloseable {
     hasCommitted = true;
     positions.recordCommit(batch.getNextOffsets());
     buffer.subList(0, batch.getEntryCount()).clear();
-    hasBacklog = batch.getNextOffsets().size() == Batch.MAX_PARTITION_COUNT && !buffer.isEmpty();
+    hasBacklog = batch.getNextOffsets().size() >= Batch.MAX_PARTITION_COUNT && !buffer.isEmpty();
     bufferedBytes -= batch.getByteCount();
-    sourceEntryCount = Math.max(0, sourceEntryCount - batch.getEntryCount());
+    hasSource =
+        hasSource
+            && buffer.stream()
+                .anyMatch(
+                    entry ->
+                        entry.content() instanceof BufferEntry.Encoded encoded
+                            && encoded.source() != null);
     policy.recordCommit();
     if (batch.addsColumns()) {
       throw new RetriableException("a record has added columns");
@@ -309,7 +326,7 @@ final class LoadSession implements AutoCloseable {
     }
     boolean isRecordError =
         RECORD_ERROR_CODES.contains(error.getCode()) && batch.getRecordCount() > 0;
-    if (isRecordError && batch.getRecordCount() > 1) {
+    if (isRecordError && batch.isDivisible()) {
       policy.recordFailure(batch);
       return;
     }
@@ -317,6 +334,12 @@ final class LoadSession implements AutoCloseable {
     tables.checkUnchanged(batch.getTables());
     if (!isRecordError) {
       throw error;
+    }
+    if (batch.getRecordCount() > 1) {
+      throw TransactionGate.createError(
+          "the transaction that ends at the offsets %s is invalid: %s"
+              .formatted(batch.getNextOffsets(), error.getMessage()),
+          error);
     }
     for (int index = 0; index < batch.getEntryCount(); index++) {
       BufferEntry entry = buffer.get(index);
@@ -329,7 +352,9 @@ final class LoadSession implements AutoCloseable {
                   .formatted(offset, entry.partition()));
         }
         var content = rejectRecord(encoded.source(), entry.partition(), offset, error);
-        buffer.set(index, new BufferEntry(entry.partition(), entry.nextOffset(), content));
+        buffer.set(
+            index,
+            new BufferEntry(entry.partition(), entry.nextOffset(), content, entry.transaction()));
         bufferedBytes += buffer.get(index).estimateBytes() - entry.estimateBytes();
       }
     }
@@ -363,8 +388,12 @@ final class LoadSession implements AutoCloseable {
     skipToOffset(partition, endOffset);
   }
 
-  boolean isFull() {
-    return sourceEntryCount > 0
+  Set<TopicPartition> selectPausedPartitions() {
+    return gate.selectPausedPartitions(getPartitions(), isFull());
+  }
+
+  private boolean isFull() {
+    return hasSource
         || buffer.size() >= 2 * Batch.MAX_RECORD_COUNT
         || bufferedBytes >= 2L * Batch.MAX_BYTES;
   }

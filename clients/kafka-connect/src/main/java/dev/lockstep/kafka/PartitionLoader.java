@@ -1,5 +1,6 @@
 package dev.lockstep.kafka;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.LockstepException;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -108,7 +110,7 @@ final class PartitionLoader implements AutoCloseable {
       discardSession();
       throw e;
     }
-    setPaused(session == null || session.isFull());
+    pauseOnly(session == null ? context.assignment() : session.selectPausedPartitions());
     context.timeout(
         (session == null ? BACKOFF.getDelay(failureCount, random) : session.getPollTimeout())
             .toMillis());
@@ -141,13 +143,16 @@ final class PartitionLoader implements AutoCloseable {
     mayBePaused = true;
   }
 
-  private void setPaused(boolean isPaused) {
-    if (isPaused) {
-      context.pause(context.assignment().toArray(TopicPartition[]::new));
-    } else if (mayBePaused) {
-      context.resume(context.assignment().toArray(TopicPartition[]::new));
+  private void pauseOnly(Set<TopicPartition> partitions) {
+    Set<TopicPartition> assignment = context.assignment();
+    Set<TopicPartition> resumed = Sets.difference(assignment, partitions);
+    if (mayBePaused && !resumed.isEmpty()) {
+      context.resume(resumed.toArray(TopicPartition[]::new));
     }
-    mayBePaused = isPaused;
+    mayBePaused = !partitions.isEmpty();
+    if (mayBePaused) {
+      context.pause(Sets.intersection(assignment, partitions).toArray(TopicPartition[]::new));
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ final class SinkConfig extends AbstractConfig {
   private static final String ROUTE_FIELD = "lockstep.route-field";
   static final String ADD_COLUMNS = "lockstep.add-columns";
   static final String CHECK_TOMBSTONES = "lockstep.check-tombstones";
+  static final String SPLIT_TRANSACTIONS = "lockstep.split-transactions";
   private static final String COMMIT_INTERVAL_MS = "lockstep.commit-interval-ms";
   private static final String KAFKA_PREFIX = "lockstep.kafka.";
   private static final String CONSUMER_PREFIX = "consumer.override.";
@@ -84,6 +85,12 @@ final class SinkConfig extends AbstractConfig {
               Importance.LOW,
               "Whether a task fails if compaction may have removed an unread tombstone.")
           .define(
+              SPLIT_TRANSACTIONS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether to ignore the headers that keep a producer's transaction in one commit.")
+          .define(
               COMMIT_INTERVAL_MS,
               ConfigDef.Type.INT,
               200,
@@ -99,9 +106,11 @@ final class SinkConfig extends AbstractConfig {
 
   private final Map<String, List<TableName>> tablesByRoute = new HashMap<>();
   private final HttpConfig httpConfig;
+  private final int maxTaskCount;
 
   SinkConfig(Map<String, String> properties) {
     super(DEFINITION, properties, /* doLog= */ false);
+    maxTaskCount = Integer.parseInt(properties.getOrDefault("tasks.max", "1").strip());
     getList(TABLES).forEach(this::addRoute);
     if (getRouteField() != null && tablesByRoute.isEmpty()) {
       throw new ConfigException(
@@ -192,6 +201,14 @@ final class SinkConfig extends AbstractConfig {
 
   @Nullable String getRouteField() {
     return getString(ROUTE_FIELD);
+  }
+
+  boolean splitsTransactions() {
+    return getBoolean(SPLIT_TRANSACTIONS);
+  }
+
+  int getMaxTaskCount() {
+    return maxTaskCount;
   }
 
   boolean addsColumns() {

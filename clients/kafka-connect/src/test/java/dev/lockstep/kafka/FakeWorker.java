@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import dev.lockstep.client.LockstepHttpClient;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -129,6 +130,10 @@ final class FakeWorker implements SinkTaskContext {
         () ->
             exchangeOffsets()
                 .equals(Maps.transformValues(topics.logs, log -> (long) log.records.size())));
+  }
+
+  void advanceClock(Duration duration) {
+    nanos += duration.toNanos();
   }
 
   void triggerIdleCheck() {

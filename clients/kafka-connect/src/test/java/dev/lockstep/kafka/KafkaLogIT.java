@@ -1,5 +1,6 @@
 package dev.lockstep.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -75,6 +76,47 @@ class KafkaLogIT extends KafkaTestBase {
     var _ = kafka.sendRequest(0, "POST", path + "/tasks/0/restart", "");
     awaitTaskFailure(topic, "was recreated");
     assertThat(dataset.countRows("events")).isEqualTo(2);
+  }
+
+  @Test
+  void commitsATransactionWithHeadersWhole() throws Exception {
+    TestCluster.Dataset dataset = cluster.createDataset("events (n BIGINT)", "totals (n BIGINT)");
+    long firstVersion = fetchVersion(dataset);
+    String totalsTopic = dataset.name + "_totals";
+    kafka.createTopic(dataset.name, 3);
+    kafka.createTopic(totalsTopic, 1);
+    kafka.createConnector(
+        dataset.createConnectorConfig(
+            "topics=%s,%s".formatted(dataset.name, totalsTopic),
+            "lockstep.tables=%s=events,%s=totals".formatted(dataset.name, totalsTopic),
+            "lockstep.commit-interval-ms=0",
+            "consumer.override.max.poll.records=3"));
+    try (var producer = kafka.createProducer(Map.of("transactional.id", dataset.name))) {
+      producer.initTransactions();
+      for (int id = 0; id < 40; id++) {
+        producer.beginTransaction();
+        for (int index = 0; index <= 10; index++) {
+          ProducerRecord<String, String> record =
+              index < 10
+                  ? new ProducerRecord<>(dataset.name, index % 3, null, "{\"n\": 1}")
+                  : new ProducerRecord<>(totalsTopic, "{\"n\": 10}");
+          record.headers().add(TransactionMember.ID_HEADER, Integer.toString(id).getBytes(UTF_8));
+          if (index == 10) {
+            record.headers().add(TransactionMember.COUNT_HEADER, "11".getBytes(UTF_8));
+          }
+          var _ = producer.send(record);
+        }
+        producer.commitTransaction();
+      }
+    }
+
+    TestCluster.waitUntil("all events are loaded", () -> dataset.countRows("events") == 400);
+    String sql = "SELECT (SELECT count(*) FROM ds.events) - 10 * (SELECT count(*) FROM ds.totals)";
+    long lastVersion = fetchVersion(dataset);
+    for (long version = firstVersion; version <= lastVersion; version++) {
+      assertThat(dataset.queryColumn("/* lockstep version=%d */ %s".formatted(version, sql)))
+          .containsExactly(0L);
+    }
   }
 
   @Test
@@ -362,5 +404,9 @@ class KafkaLogIT extends KafkaTestBase {
     TestCluster.waitUntil(
         "the task fails with " + message,
         () -> kafka.listTasks(0, connector).toString().contains(message));
+  }
+
+  private static long fetchVersion(TestCluster.Dataset dataset) {
+    return (Long) dataset.queryColumn("SELECT lockstep_version()").getFirst();
   }
 }
