@@ -28,5 +28,15 @@ The simulation replaces the witnesses by random sets, even disjoint ones, and ch
 
 ## A lost zone and a restart
 
-With one of three members lost, a second that restarts still waits for it. The survivor cannot rule out that the other two committed without it, and that the restarted disk has lost those writes.
-A flag to trust the disk would make that the operator's guess. Removing the lost member is the safe way: it works with two of three, and a later restart then needs only the survivor.
+With one of three members lost, a second that restarted waited for it. The survivor cannot rule out that the other two committed without it, and that the restarted disk has lost those writes.
+
+| Option | Decision |
+|---|---|
+| A flag to trust the disk | No: it would be the operator's guess, and stay in a service definition |
+| Remove a silent member automatically | No: after a partition, its return could not replace the loss of another |
+| **A member that shuts down tells the survivors its position** | Chosen. It proves the disk intact without a clock, but does nothing for a crash |
+
+The note is in memory, and holds only if its member has not run since. Every other way to start asks the holder for its status, or needs a quorum that includes a holder, so either event voids it.
+The first design compared the holder's epoch, but a follower can return to the same epoch. It also let the holder wait for its election before it took the note, which a frozen holder could have done after the member's next start.
+
+For a crash, removing the lost member beforehand is the safe way. That works with two of three.

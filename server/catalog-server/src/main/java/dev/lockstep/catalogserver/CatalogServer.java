@@ -52,6 +52,9 @@ public final class CatalogServer implements AutoCloseable {
   private volatile boolean startupCompleted;
   private volatile boolean closed;
 
+  /** The running members, if they would have no quorum without this one. */
+  private volatile List<MemberAddress> dependentMembers = List.of();
+
   private CatalogServer(
       CatalogServerConfig config, DataDirectory.StepListener stepListener, Closer resources)
       throws IOException {
@@ -189,6 +192,7 @@ public final class CatalogServer implements AutoCloseable {
     StartupGuard.Start start = guard.prepareDisk();
     witnessServer.start(start.id(), start.ensemble().committed());
     var _ = peer.getLogFailure().thenAccept(this::reportFailure);
+    resources.register(this::leaveShutdownNotes);
     resources.register(peer::close);
     peer.start(
         config,
@@ -200,13 +204,25 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
+  private void leaveShutdownNotes() throws IOException {
+    if (closed && !termination.isDone() && !dependentMembers.isEmpty()) {
+      guard.leaveShutdownNotes(dependentMembers);
+    }
+  }
+
+  @VisibleForTesting
+  List<MemberAddress> getDependentMembers() {
+    return dependentMembers;
+  }
+
   private void compareWithOtherMembers() {
     List<MemberAddress> members = peer.getEnsemble().committed().listAddresses();
     List<MemberAddress> others =
         members.stream().filter(not(config.getOwnAddress()::equals)).toList();
     others.forEach(probes::startProbe);
-    boolean haveOthersMajority =
-        2 * others.stream().filter(probes::isHealthy).count() > members.size();
+    List<MemberAddress> healthy = others.stream().filter(probes::isHealthy).toList();
+    boolean haveOthersMajority = 2 * healthy.size() > members.size();
+    dependentMembers = haveOthersMajority ? List.of() : healthy;
     switch (slowMemberPolicy.chooseAction(detector.isSlow(), peer.isLeader(), haveOthersMajority)) {
       case NONE -> {}
       case RESIGN -> {

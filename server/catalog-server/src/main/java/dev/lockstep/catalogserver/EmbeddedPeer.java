@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Id;
@@ -90,6 +91,7 @@ final class EmbeddedPeer implements AutoCloseable {
   // Set before the peer starts, so that isInQuorum() never misses a leader or follower.
   private volatile @Nullable QuorumPeer peer;
 
+  private final AtomicLong finishedElectionCount = new AtomicLong();
   private volatile @Nullable Ensemble ensemble;
   private volatile Deadline electionStart =
       Deadline.createAfter(MonotonicClock.SYSTEM, Duration.ZERO);
@@ -224,6 +226,11 @@ final class EmbeddedPeer implements AutoCloseable {
   /** The clients resume their sessions on the next member. */
   void disconnectClients() {
     getPeer().ifPresent(QuorumPeer::closeAllConnections);
+  }
+
+  /** It increases after {@link #isInQuorum} has become true, and before it is false again. */
+  long countFinishedElections() {
+    return finishedElectionCount.get();
   }
 
   boolean isInQuorum() {
@@ -377,6 +384,14 @@ final class EmbeddedPeer implements AutoCloseable {
           super.setLastSeenQuorumVerifier(verifier, false);
           if (writesToDisk) {
             storeEnsemble(this);
+          }
+        }
+
+        @Override
+        public synchronized void setPeerState(ServerState state) {
+          super.setPeerState(state);
+          if (state != ServerState.LOOKING) {
+            finishedElectionCount.incrementAndGet();
           }
         }
 

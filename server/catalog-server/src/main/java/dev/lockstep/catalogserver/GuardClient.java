@@ -62,6 +62,20 @@ record GuardClient(SocketSource sockets, MemberAuthentication authentication) {
     }
   }
 
+  /** Adds or claims the note of {@code sender} on {@code member}. Returns false after a failure. */
+  boolean exchangeNote(MemberAddress member, int request, MemberAddress sender, String disk) {
+    try (Socket socket = sockets.createSocket()) {
+      DataInputStream input = sendRequest(socket, member, request).input;
+      socket.setSoTimeout((int) GuardProtocol.HANDSHAKE_TIMEOUT.toMillis());
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeUTF(sender.toString());
+      output.writeUTF(disk);
+      return input.readBoolean();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the reason for a refusal, or an empty string. */
   String requestChange(MemberAddress leader, boolean isAddition, MemberAddress member)
       throws IOException {

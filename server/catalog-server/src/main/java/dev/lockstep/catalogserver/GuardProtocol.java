@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /**
  * The wire format of the guard's port. After authentication the server sends its greeting, the
  * client sends one request byte, and the server answers and closes. Only {@link #CHANGE_MEMBERS}
- * changes anything.
+ * changes the disk.
  */
 final class GuardProtocol {
   /** Answered with an encoded {@link MemberReport}. */
@@ -38,6 +38,14 @@ final class GuardProtocol {
    * for a refusal, or an empty string.
    */
   static final int CHANGE_MEMBERS = 5;
+
+  /**
+   * Followed by the sender's address and disk; see {@link ShutdownNotes}. Answered with a boolean.
+   */
+  static final int ADD_NOTE = 6;
+
+  /** Like {@link #ADD_NOTE}. */
+  static final int CLAIM_NOTE = 7;
 
   private static final Pattern GREETING_PATTERN =
       Pattern.compile("protocol=1 memberIndex=(\\d+) members=\\[(.+)]");

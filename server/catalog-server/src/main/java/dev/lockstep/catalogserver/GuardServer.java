@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ final class GuardServer implements AutoCloseable {
   private final WitnessServer witnessServer;
   private final MemberProbes probes;
   private final MemberChanges changes;
+  private final ShutdownNotes notes;
   private final ServerSocket serverSocket;
   private final Thread acceptor =
       Thread.ofVirtual().name("catalog-guard-acceptor").unstarted(this::acceptConnections);
@@ -54,6 +56,7 @@ final class GuardServer implements AutoCloseable {
     this.peer = peer;
     this.probes = probes;
     this.changes = changes;
+    this.notes = new ShutdownNotes(peer);
     this.witnessServer = witnessServer;
     this.serverSocket = security.createServerSocket();
     InetSocketAddress address =
@@ -94,6 +97,7 @@ final class GuardServer implements AutoCloseable {
 
   private void serveConnection(Socket socket) {
     boolean isAdopted = false;
+    OptionalLong generation = notes.findGeneration();
     try {
       socket.setTcpNoDelay(true);
       socket.setSoTimeout((int) GuardProtocol.HANDSHAKE_TIMEOUT.toMillis());
@@ -106,6 +110,7 @@ final class GuardServer implements AutoCloseable {
       int request = input.readUnsignedByte();
       switch (request) {
         case GuardProtocol.GET_STATUS -> {
+          notes.recordStatusRequest();
           GuardProtocol.writeReport(readReport(), output);
           output.flush();
         }
@@ -121,6 +126,14 @@ final class GuardServer implements AutoCloseable {
         case GuardProtocol.CHANGE_MEMBERS -> {
           output.writeUTF(
               changes.tryChange(input.readBoolean(), MemberAddress.parse(input.readUTF())));
+          output.flush();
+        }
+        case GuardProtocol.ADD_NOTE, GuardProtocol.CLAIM_NOTE -> {
+          MemberAddress member = MemberAddress.parse(input.readUTF());
+          output.writeBoolean(
+              request == GuardProtocol.ADD_NOTE
+                  ? notes.addNote(member, input.readUTF(), generation)
+                  : notes.claimNote(member, input.readUTF()));
           output.flush();
         }
         default -> throw new IOException("unknown guard request=" + request);

@@ -11,11 +11,13 @@ import dev.lockstep.catalogserver.StartupPlan.Adopt;
 import dev.lockstep.catalogserver.StartupPlan.Bootstrap;
 import dev.lockstep.catalogserver.StartupPlan.Rejoin;
 import dev.lockstep.catalogserver.StartupPlan.Wait;
+import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ final class StartupGuard {
   private static final Logger LOG = LoggerFactory.getLogger(StartupGuard.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration NOTE_TIMEOUT = Duration.ofSeconds(2);
   static final String CHROOT = "/lockstep-guard";
   private static final String CATALOG_ID_PATH = "/catalog-id";
 
@@ -57,6 +60,13 @@ final class StartupGuard {
 
   /** Blocks until the member's server may start. */
   Start prepareDisk() throws IOException, InterruptedException {
+    Optional<Start> intact = claimShutdownNotes();
+    if (intact.isPresent()) {
+      LOG.info(
+          "start-up guard passed: other members confirm that the disk is that of the shutdown");
+      waitReason = "waiting for a leader";
+      return intact.get();
+    }
     while (true) {
       MemberSurvey survey = collectReports();
       StartupPlan plan = choosePlan(survey);
@@ -95,6 +105,50 @@ final class StartupGuard {
       }
       dataDirectory.completeStartup(catalogId.get().value().toStringUtf8(), memberCount);
     }
+  }
+
+  /** Tells {@code members} with which disk this member stops. Its server must have stopped. */
+  void leaveShutdownNotes(List<MemberAddress> members) throws IOException {
+    String disk = describeDisk(dataDirectory.readReport(config));
+    var _ =
+        Futures.mapConcurrently(
+            members,
+            // A member accepts the note once it has noticed the loss of its quorum.
+            member ->
+                MemberChanges.waitUntil(
+                    () ->
+                        guardClient.exchangeNote(
+                            member, GuardProtocol.ADD_NOTE, config.getOwnAddress(), disk),
+                    NOTE_TIMEOUT),
+            Futures.VIRTUAL_THREADS);
+  }
+
+  /** Needs enough notes that every quorum of the other members includes one of their holders. */
+  private Optional<Start> claimShutdownNotes() throws IOException {
+    MemberReport own = dataDirectory.readReport(config);
+    Ensemble ensemble = own.ensemble();
+    List<MemberAddress> others = new ArrayList<>(ensemble.committed().listAddresses());
+    int memberCount = others.size();
+    if (!others.remove(config.getOwnAddress())
+        || others.isEmpty()
+        || !ensemble.committed().equals(ensemble.latest())
+        || ((OutOfQuorum) own.status()).history().isEmpty()) {
+      return Optional.empty();
+    }
+    List<Boolean> answers =
+        Futures.mapConcurrently(
+            others,
+            member ->
+                guardClient.exchangeNote(
+                    member, GuardProtocol.CLAIM_NOTE, config.getOwnAddress(), describeDisk(own)),
+            Futures.VIRTUAL_THREADS);
+    return Collections.frequency(answers, true) >= memberCount / 2
+        ? createStart(ensemble.committed(), ensemble)
+        : Optional.empty();
+  }
+
+  private static String describeDisk(MemberReport own) {
+    return own.status() + " " + own.ensemble();
   }
 
   private MemberSurvey collectReports() throws IOException {
