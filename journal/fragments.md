@@ -18,7 +18,7 @@ A statement ran on one node. On one core, daily totals of 54 million rows took 1
 Results merge in the order of the parts, so a repeated or hedged part changes no floating-point sum. No group leaves the operator before all parts have arrived.
 If the groups are too many, the operator that one node would have used is still there, and the plan is not divided for five minutes.
 
-## What was left out
+## What the first version left out
 
 - **Tables in which a policy hides rows.** The first version divided them, counting only files whose rows were all visible. But the order of the groups then shows how files are laid out, and a tenant's plans must use no statistics.
   A sound version would decide by the count of visible rows, sort the groups, and allow only exact aggregates. That count is a second pass for every small tenant of a large table, so it needs a cheaper bound first.
@@ -50,3 +50,21 @@ The threshold of a million rows for each thread and the hedge delay are estimate
 | `lockstep chaos` with `fragment-rows=2`, two runs of 75 s with kills and pauses, one also with a partition and a drain | No violation. In the other, one node sent at least 1,026 fragments, of which 194 failed and 101 were hedged. |
 
 A first chaos run did not finish, because the machine ran out of memory. The default `chaos` and the cluster differential test in CI have too few rows for fragments.
+
+## Shards, tenants and slices
+
+The first version never ran for the main job: each of its queries has a row policy, a view or resident rows.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A statement without the shard key | A fragment is a filter on the key, and its shard reads as for any statement. The filters are disjoint and cover all keys and NULL, so a stale map of shards costs only time. | Sending a shard's index or floor: a split or an eviction during the statement could then lose or repeat rows. |
+| Shards or owners of files? | One of them for the whole scan. Shards get a view that groups by their key, a small table, and a scan with little sealed data later than 15 minutes after its lower time limit. | Cutting one scan at a time. Every recent file has late rows, so the owners would read those files anyway. The wall clock, which backfills do not follow. |
+| A tenant's rows | Only row groups without a hidden row count toward the threshold. A tenant's groups are always sorted, on one node too, so no order shows whether fragments ran. | Counting the visible rows first, a second pass for every small tenant. Interpolating between a file's bounds, which uses hidden rows. |
+| Parts of a file | Runs of row groups, two for each million rows, by the position of their first row. The scan's queue drops the others. | A copy of the entry with fewer segments: deletes compare entries by identity. |
+| Reuse | A slice's groups are cached under the bound expressions, the file with its deletion vector, and those conjuncts that its bounds do not prove. So a window may move. A node merges its slices' groups before it answers. | Aggregating each slice alone at its first use, which would fetch one file after another. |
+| A shard refuses | Its other owner, and then the client gets the refusal. | The coordinator's files, which is the most expensive way to answer, at the worst time |
+
+A tenant's first rows and semi joins are not divided, because ties and the order of a join would follow the files. Sums of doubles are: their last digits already vary with threads and views.
+
+Two costs showed only when shards and many datasets met. A worker knew the roots at which its own dataset had changed, but not the coordinator's, and would have read the root manifest for each fragment; the request now carries the dataset's reference.
+And every lookup on a sharded table listed its files before it found that one shard has all rows. Both were found by reading the code, and their gains were not measured.

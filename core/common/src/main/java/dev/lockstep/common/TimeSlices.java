@@ -26,8 +26,8 @@ public final class TimeSlices {
   /** The longest slice that the kernel accepts. */
   static final long LONG_SLICE_NANOS = 100_000_000;
 
-  /** Leaves the compiler a tenth of a contended core, so a saturated node still gets faster. */
-  static final int COMPILER_NICENESS_INCREMENT = 10;
+  /** Leaves the compiler a tenth of a core beside five threads, so a saturated node gets faster. */
+  static final int COMPILER_NICENESS_INCREMENT = 3;
 
   /** The kernel truncates the names of threads. */
   private static final String COMPILER_THREAD_NAME = "C2 CompilerThre";

@@ -109,6 +109,8 @@ public final class ChildProcess {
     return ImmutableList.<String>builder()
         .add(System.getProperty("java.home") + "/bin/java")
         .addAll(JVM_OPTIONS)
+        // Planning runs little Java code, and C2 would take a third of its start.
+        .add("-XX:TieredStopAtLevel=" + (workload == Workload.PLANNING ? 1 : 4))
         .add("-Djava.io.tmpdir=" + directory, "-XX:ErrorFile=" + directory.resolve("crash.log"))
         .add(ChildMain.class.getName(), workload.name())
         .build();

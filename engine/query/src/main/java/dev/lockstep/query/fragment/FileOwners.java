@@ -80,7 +80,8 @@ final class FileOwners {
                 new Assignment(
                     owner,
                     findSubstitute(candidates, owner, self),
-                    new FragmentRows.Files(slicesByNode.get(owner), reusesResults)))
+                    new FragmentRows.Files(slicesByNode.get(owner), reusesResults),
+                    /* sharesRefusal= */ false))
         .toList();
   }
 

@@ -51,7 +51,10 @@ public final class FragmentPlanner {
     SliceSelection files = scans.selectFiles(context, request);
     List<FragmentCluster.Shard> selected = selectShards(shards, request.filter());
     if (selected.size() > 1 && prefersShards(selected, files, scan)) {
-      return assignShards(source.table(), selected);
+      return assignShards(
+          source.table(),
+          selected,
+          /* areLarge= */ files.countRows() > selected.size() * rowsPerFragment);
     }
     if (files.countRows() < 2 * rowsPerFragment) {
       return List.of();
@@ -98,7 +101,8 @@ public final class FragmentPlanner {
             <= Math.max(rowsPerFragment, rowCount / shards.size());
   }
 
-  private List<Assignment> assignShards(Table table, List<FragmentCluster.Shard> shards) {
+  private List<Assignment> assignShards(
+      Table table, List<FragmentCluster.Shard> shards, boolean areLarge) {
     String self = cluster.getOwnName();
     Multiset<String> owners = HashMultiset.create();
     List<Assignment> assignments = new ArrayList<>();
@@ -114,7 +118,8 @@ public final class FragmentPlanner {
           new Assignment(
               Iterables.get(nodes, 0, self),
               Iterables.get(nodes, 1, self),
-              new FragmentRows.Keys(RowPredicate.of(shard.rows(), table.getSchema()))));
+              new FragmentRows.Keys(RowPredicate.of(shard.rows(), table.getSchema())),
+              areLarge && !nodes.contains(self)));
     }
     return assignments;
   }

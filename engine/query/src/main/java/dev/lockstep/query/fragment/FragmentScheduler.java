@@ -173,6 +173,11 @@ public final class FragmentScheduler {
     if (isSubstituteUseful && !part.hasUsedSubstitute) {
       useSubstitute(part);
     }
+    if (error.getCode() == ErrorCode.OVERLOADED
+        && part.assignment.sharesRefusal()
+        && part.callsByNode.isEmpty()) {
+      throw error;
+    }
   }
 
   private void useSubstitute(Part part) {

@@ -256,17 +256,23 @@ final class FragmentTest extends EngineTestBase {
     assertThat(metrics.getReuseCount()).isEqualTo(reuseCount);
   }
 
-  @Test
-  void skipsOtherShardsAndRepeatsTheFragmentOfARefusingOne() {
+  @ParameterizedTest
+  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED"})
+  void triesBothOwnersOfEachSelectedShardAndAddsNoWorkToAnOverload(ErrorCode code) {
     InProcessCluster cluster = createCluster(createContext());
     cluster.divideTables("g", 1, 2);
-    cluster.listNodes().forEach(node -> cluster.errorsByNode.put(node, ErrorCode.OVERLOADED));
+    cluster.listNodes().forEach(node -> cluster.errorsByNode.put(node, code));
+    String sql = "SELECT g, count(*) FROM f.%s WHERE g >= 1 GROUP BY 1 ORDER BY 1";
 
-    assertThat(
-            assertSameRows(cluster, "SELECT g, sum(n) FROM f.t WHERE g >= 1 GROUP BY 1 ORDER BY 1"))
-        .isOne();
+    assertThat(assertSameRows(cluster, sql.formatted("groups"))).isOne();
     assertThat(cluster.calledNodes)
         .containsExactlyInAnyOrder("node-1", "node-2", "node-2", "node-3");
+    if (code == ErrorCode.OVERLOADED) {
+      assertFails(code, () -> query(cluster.createCoordinatorContext(), sql.formatted("t")));
+      assertThat(cluster.openCallCount).isZero();
+    } else {
+      assertThat(assertSameRows(cluster, sql.formatted("t"))).isOne();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lockstep.server.http;
 
+import com.google.common.net.HttpHeaders;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
@@ -170,7 +171,7 @@ final class Dispatcher {
       if (match.route().isQuery()) {
         admission
             .getQueryQueue()
-            .submitQuery(this::findShare, () -> runHandler(match), this::refuseRequest);
+            .submitQuery(this::findShare, () -> runHandler(match), this::refuseQuery);
       } else if (match.route().queue() == Route.Queue.REQUESTS) {
         admission.getRequestQueue().submitRequest(() -> runHandler(match), this::refuseRequest);
       } else {
@@ -189,6 +190,14 @@ final class Dispatcher {
                 ErrorCode.PERMISSION_DENIED,
                 "browsers may only query, from the origins in the setting cors-origins"));
       }
+    }
+
+    private void refuseQuery(LockstepException error) {
+      ErrorResponses.setError(response, error, group.errorFormatter());
+      response.setHeader(
+          HttpHeaders.RETRY_AFTER,
+          Integer.toString(admission.getQueryQueue().drawRetryDelaySeconds()));
+      finishCall();
     }
 
     private void refuseRequest(LockstepException error) {

@@ -103,6 +103,7 @@ public final class QueryQueue implements AutoCloseable {
   private final int refillThreshold;
 
   private final RunPermits permits;
+  private final RetryDelay retryDelay;
   private final Lock lock = new ReentrantLock();
   private final WaitQueue<Query> queries;
   private final AtomicInteger startedCount = new AtomicInteger();
@@ -136,6 +137,7 @@ public final class QueryQueue implements AutoCloseable {
             heapBytes / HEAP_BYTES_PER_STARTED_QUERY);
     this.refillThreshold = PERMITS_PER_CORE / 4 * (coreCount - 1);
     this.permits = new RunPermits(permitCount, clock);
+    this.retryDelay = new RetryDelay(clock);
     this.queries = new WaitQueue<>(clock);
   }
 
@@ -202,6 +204,11 @@ public final class QueryQueue implements AutoCloseable {
     return starvationLimit.isActive();
   }
 
+  /** Returns the value of {@code Retry-After} for a query that this queue has refused. */
+  public int drawRetryDelaySeconds() {
+    return retryDelay.drawSeconds();
+  }
+
   public int getQueuedCount() {
     return queuedCount;
   }
@@ -247,6 +254,7 @@ public final class QueryQueue implements AutoCloseable {
       return null;
     }
     startedCount.incrementAndGet();
+    retryDelay.recordStart();
     return new Turn(permit, starvationLimit.recordStart());
   }
 
@@ -283,6 +291,7 @@ public final class QueryQueue implements AutoCloseable {
       eventLoop.scheduleTask(this::expireUnstartedQueries, EXPIRY_INTERVAL);
       permits.expireUnclaimed(START_TIMEOUT);
       starvationLimit.takeSample();
+      retryDelay.takeSample();
     }
   }
 
@@ -359,6 +368,7 @@ public final class QueryQueue implements AutoCloseable {
   private void refuseQuery(Query query) {
     refusalCount.increment();
     starvationLimit.recordRefusal();
+    retryDelay.recordRefusal();
     query.tenant.addUsedNanos(REFUSAL_NANOS);
     query.refusalHandler.accept(createRefusal());
   }
