@@ -80,7 +80,7 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
         .filter(
             member ->
                 member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()))
-        .sorted(Comparator.comparing(member -> member.duties().contains(Duty.QUERY)))
+        .filter(this::isAvailable).sorted(Comparator.comparing(member -> member.duties().contains(Duty.QUERY)))
         .<MergeHelper>map(member -> new RemoteMergeHelper(rpcClient, member.rpcAddress()))
         .toList();
   }
