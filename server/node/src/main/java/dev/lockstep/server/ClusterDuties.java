@@ -80,7 +80,8 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
         .filter(
             member ->
                 member.duties().contains(Duty.MAINTENANCE) && !member.equals(membership.getSelf()))
-        .filter(this::isAvailable).sorted(Comparator.comparing(member -> member.duties().contains(Duty.QUERY)))
+        .filter(this::isAvailable)
+        .sorted(Comparator.comparing(member -> member.duties().contains(Duty.QUERY)))
         .<MergeHelper>map(member -> new RemoteMergeHelper(rpcClient, member.rpcAddress()))
         .toList();
   }

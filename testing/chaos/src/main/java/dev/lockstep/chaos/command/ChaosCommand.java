@@ -64,6 +64,12 @@ public final class ChaosCommand implements CommandPlugin {
       description = "Run on loopback, without Linux namespaces, partitions or full disks.")
   private boolean withoutNamespaces;
 
+  // Off by default, because the faults of large rewrites need files of the default size.
+  @Option(
+      names = "--tiers",
+      description = "Use small files and caches, and load a history that is merged in tiers.")
+  private boolean loadsHistory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     CommandSpec command = requireNonNull(spec);
@@ -86,6 +92,10 @@ public final class ChaosCommand implements CommandPlugin {
             .withNodeOptions(Map.of("fragment-rows", "50000"))
             // Shards two of the four datasets. Only the first key divides keyed tables too.
             .withNodeOptions(Map.of("shard-size", "1KiB", "shard-key", "*_0.id,*_1.bucket"))
+            .withNodeOptions(
+                loadsHistory
+                    ? Map.of("compacted-file-size", "2MiB", "memory-cache-size", "16MiB")
+                    : Map.of())
             .withNodeOptions(nodeOptions)
             // Nine JVMs that each size their thread pools for the whole machine would thrash.
             .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-Xmx1g"));
@@ -100,7 +110,7 @@ public final class ChaosCommand implements CommandPlugin {
     boolean requiresMechanisms =
         nodeOptions.isEmpty() && load.duration.compareTo(MIN_COMPLETE_DURATION) >= 0;
     Path historyFile =
-        new ChaosRun(directory, load, requiresMechanisms, output)
+        new ChaosRun(directory, load, loadsHistory, requiresMechanisms, output)
             .executeRun(options, namespaces, kinds);
     return ChaosCheckCommand.checkFiles(List.of(historyFile), output);
   }

@@ -27,11 +27,18 @@ final class ChaosRun {
 
   private final Path directory;
   private final LoadOptions load;
+  private final boolean loadsHistory;
   private final boolean requiresMechanisms;
   private final PrintWriter output;
 
   /** {@code requiresMechanisms} fails a run in which one of {@link MechanismCounts} is 0. */
-  ChaosRun(Path directory, LoadOptions load, boolean requiresMechanisms, PrintWriter output) {
+  ChaosRun(
+      Path directory,
+      LoadOptions load,
+      boolean loadsHistory,
+      boolean requiresMechanisms,
+      PrintWriter output) {
+    this.loadsHistory = loadsHistory;
     this.requiresMechanisms = requiresMechanisms;
     this.directory = directory;
     this.load = load;
@@ -55,6 +62,9 @@ final class ChaosRun {
                     ClusterAdmin.createStoreConfig(cluster.readClusterFile(), IMPORT_PREFIX)),
                 history)) {
       recorder.startLoad();
+      if (loadsHistory) {
+        recorder.startHistoryLoad();
+      }
       Audit mechanisms = injectFaults(faults, kinds);
       faults.printProgress("the nodes counted at least " + mechanisms.detail());
       if (requiresMechanisms) {
@@ -82,7 +92,7 @@ final class ChaosRun {
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom(load.seed);
     List<FaultKind> round = new ArrayList<>();
-    MechanismCounts mechanisms = new MechanismCounts(faults.getAdmin());
+    MechanismCounts mechanisms = new MechanismCounts(faults.getAdmin(), loadsHistory);
     long startNanos = MonotonicClock.SYSTEM.getNanos();
     Thread.sleep(FaultRunner.FAULT_INTERVAL);
     while (!MonotonicClock.SYSTEM.hasElapsed(startNanos, load.duration)) {

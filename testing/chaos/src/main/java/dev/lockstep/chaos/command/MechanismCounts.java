@@ -25,19 +25,25 @@ final class MechanismCounts {
           "shard_loads",
           "shard_fragments");
 
+  private static final List<String> TIER_COUNTER_NAMES =
+      List.of("tier_merges", "outlier_files", "page_selections");
+
   private final ClusterAdmin admin;
   private final Table<URI, String, Long> lastValues = HashBasedTable.create();
   private final Map<String, Long> totals = new LinkedHashMap<>();
 
-  MechanismCounts(ClusterAdmin admin) {
+  MechanismCounts(ClusterAdmin admin, boolean loadsHistory) {
     this.admin = admin;
     COUNTER_NAMES.forEach(name -> totals.put(name, 0L));
+    if (loadsHistory) {
+      TIER_COUNTER_NAMES.forEach(name -> totals.put(name, 0L));
+    }
   }
 
   void readNodes() throws InterruptedException {
     for (URI node : admin.listNodeUrls()) {
       try {
-        for (String name : COUNTER_NAMES) {
+        for (String name : List.copyOf(totals.keySet())) {
           long value = admin.readMetric(node, "lockstep_" + name + "_total");
           long lastValue = Objects.requireNonNullElse(lastValues.put(node, name, value), 0L);
           totals.merge(name, value >= lastValue ? value - lastValue : value, Long::sum);

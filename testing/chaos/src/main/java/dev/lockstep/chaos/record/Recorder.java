@@ -52,6 +52,8 @@ public final class Recorder implements AutoCloseable {
   private static final double HOLDS_PER_SECOND = 1;
   private static final double EXPIRY_WRITES_PER_SECOND = 2;
   private static final double STREAM_WRITES_PER_SECOND = 3;
+  private static final double HISTORY_DAYS_PER_SECOND = 0.7;
+  private static final double HISTORY_READS_PER_SECOND = 3;
   private static final double CLONES_PER_SECOND = 0.1;
   private static final double LARGE_COMMIT_SHARE = 0.01;
 
@@ -66,6 +68,7 @@ public final class Recorder implements AutoCloseable {
   private final PageReader reader;
   private final ExpiryClient expiryClient;
   private final StreamClient streamClient;
+  private final HistoryClient historyClient;
   private final List<Tenant> tenants = new ArrayList<>();
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -84,6 +87,7 @@ public final class Recorder implements AutoCloseable {
     this.reader = new PageReader(session, workload, javaClient, postgresClient, pythonClient);
     this.expiryClient = new ExpiryClient(session);
     this.streamClient = new StreamClient(session);
+    this.historyClient = new HistoryClient(session);
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
@@ -149,6 +153,13 @@ public final class Recorder implements AutoCloseable {
     startStream(config.commitsPerSecond() * LARGE_COMMIT_SHARE, this::runLargeWriter);
   }
 
+  /** Adds a bulk load, and reports on its history. Call it after {@link #startLoad}. */
+  public void startHistoryLoad() {
+    historyClient.createTable(rootRandom);
+    startStream(HISTORY_DAYS_PER_SECOND, historyClient::loadDay);
+    startStream(HISTORY_READS_PER_SECOND, historyClient::readTenant);
+  }
+
   /** Starts no more clients, and waits until those in progress have their outcomes. */
   public void stopLoad() {
     stopped.countDown();
@@ -158,6 +169,7 @@ public final class Recorder implements AutoCloseable {
     reader.auditPartialAggregates(rootRandom);
     expiryClient.auditReads(rootRandom);
     streamClient.auditReads(rootRandom);
+    historyClient.auditReads();
   }
 
   /**
