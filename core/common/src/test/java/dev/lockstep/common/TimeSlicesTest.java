@@ -42,7 +42,7 @@ final class TimeSlicesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 10", "4, 0"})
+  @CsvSource({"1, 3", "4, 0"})
   @EnabledOnOs(OS.LINUX)
   void deprioritizesCompilerOnlyWithoutSpareCores(int coreCount, int expectedIncrement)
       throws IOException {
