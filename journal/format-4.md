@@ -17,6 +17,9 @@ There is one new format version, and one feature bit for each addition that a re
 The upgrade is that of format 3. All nodes stop. The first new node renews the catalog's id, which ends any paused old node, and its first commit stores
 version 4 in the root pointer, which old nodes refuse. No object is converted: a missing field means what it meant before.
 
+The next release has version 5 for the first reason. Its additions had been landed under version 4, and `bin/test-upgrade 32dfeac3` showed that a node of 0.5.0 then started on the upgraded warehouse,
+although it reads fragments and levels differently. A release whose nodes must not run beside the previous one's needs a new version, even if it converts nothing.
+
 Rules for an addition:
 
 1. It comes with its first use, and its reader lands before its writer.

@@ -18,6 +18,7 @@ import dev.lockstep.commit.warehouse.Warehouse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.FormatVersion;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.storage.ForwardingObjectStore;
@@ -168,7 +169,7 @@ class NodeStartTest {
 
       setRootFormat(catalog, 2);
       assertThatThrownBy(() -> Node.start(second, backends))
-          .hasMessageContainingAll("node first", "formatVersion=4");
+          .hasMessageContainingAll("node first", "formatVersion=" + FormatVersion.CURRENT);
     }
   }
 
