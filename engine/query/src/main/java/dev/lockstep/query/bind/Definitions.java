@@ -57,6 +57,7 @@ final class Definitions {
   }
 
   void addDataset(SystemTable result, Dataset dataset) {
+    resolver.prefetchSchemas(dataset);
     result.addRow(
         dataset.name(),
         null,

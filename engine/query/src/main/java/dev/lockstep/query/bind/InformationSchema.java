@@ -187,7 +187,10 @@ final class InformationSchema {
   private SystemTable listDefinitions(FilterBinder.Restriction restriction) {
     Definitions definitions = createDefinitions();
     SystemTable result = Definitions.declareTable();
-    resolver.listDatasets().forEach(dataset -> definitions.addDataset(result, dataset));
+    BiPredicate<String, String> mayEqual = createValueTest(result, restriction);
+    resolver.listDatasets().stream()
+        .filter(dataset -> mayEqual.test("table_schema", dataset.name()))
+        .forEach(dataset -> definitions.addDataset(result, dataset));
     return fill(result, restriction, definitions::addRelation);
   }
 

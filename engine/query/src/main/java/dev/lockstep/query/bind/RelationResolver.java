@@ -116,6 +116,11 @@ public final class RelationResolver {
     return snapshot.listPolicies(dataset);
   }
 
+  /** On a cold node, fetches the schemas of a dataset's tables in two rounds. */
+  void prefetchSchemas(Dataset dataset) {
+    Table.prefetchSchemas(snapshot.getReader(), snapshot.listTables(dataset));
+  }
+
   Relation.Policies getPolicies(String dataset, long tableId) {
     return snapshot.getPolicies(dataset, tableId);
   }
