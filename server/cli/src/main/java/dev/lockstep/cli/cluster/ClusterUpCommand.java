@@ -89,6 +89,9 @@ final class ClusterUpCommand extends ClusterSubcommand {
     for (ClusterFile.ProcessInfo node : cluster.readClusterFile().getProcesses(Role.NODE)) {
       getOutput().printf("%s: %s, PostgreSQL port %d%n", node.name(), node.url(), node.pgPort());
     }
+    cluster.readClusterFile().getUrls(Role.NODE).stream()
+        .findFirst()
+        .ifPresent(url -> getOutput().printf("console: %s/ui%n", url));
     getOutput()
         .printf(
             "The cluster is ready. Its token is in %s.%n",

@@ -61,8 +61,9 @@ function drawLine({ positions }, { values, color }, { toX, toY }) {
     const value = values[index] ?? null;
     if (value === null) return "";
     const point = `${toX(position).toFixed(1)} ${toY(value).toFixed(1)}`;
-    // The empty segment shows a value between two gaps as a dot.
-    return (values[index - 1] ?? null) === null ? `M${point}h0` : `L${point}`;
+    if ((values[index - 1] ?? null) !== null) return `L${point}`;
+    // A value between two gaps becomes a small circle.
+    return (values[index + 1] ?? null) === null ? `M${point}m0 -1a1.2 1.2 0 1 0 .1 0` : `M${point}`;
   });
   return createSvgElement("path", { d: path.join(""), class: `line ${color}` });
 }

@@ -72,7 +72,7 @@ async function repeatRefresher(refresher, errorList, signal) {
       if (error instanceof ApiError && error.status === 401 && !signal.aborted) {
         showSignIn(error.message);
       }
-      errorLine.textContent = `This page is out of date: ${describeError(error)}`;
+      errorLine.textContent = `Part of this page is out of date: ${describeError(error)}`;
       errorList.append(errorLine);
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
@@ -120,11 +120,13 @@ async function startSession() {
   try {
     await sendRequest("/v1/nodes");
   } catch (error) {
-    if (!(error instanceof ApiError && error.status === 403)) {
+    const status = error instanceof ApiError ? error.status : 0;
+    // An overloaded node has not checked the token; the pages' requests will.
+    if (status !== 403 && status !== 429) {
       showSignIn(describeError(error));
       return;
     }
-    isTenant = true;
+    isTenant = status === 403;
   }
   const routes = listRoutes(isTenant);
   window.onhashchange = () => showPage(routes);
