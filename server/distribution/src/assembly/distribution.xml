@@ -17,7 +17,6 @@
         <include>examples/**</include>
         <include>journal/**</include>
         <include>testing/*/README.md</include>
-        <include>testing/history/*.py</include>
         <include>testing/postgresql/*.md</include>
         <include>bin/*.sh</include>
       </includes>
