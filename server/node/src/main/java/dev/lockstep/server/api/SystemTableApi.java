@@ -33,7 +33,13 @@ final class SystemTableApi {
   }
 
   List<Route> getRoutes() {
-    return List.of(new Route("GET", "/v1/system/{table}", /* requiresToken= */ true, Route.Queue.NONE, this::sendRows));
+    return List.of(
+        new Route(
+            "GET",
+            "/v1/system/{table}",
+            /* requiresToken= */ true,
+            Route.Queue.NONE,
+            this::sendRows));
   }
 
   private void sendRows(Exchange exchange) throws IOException {
