@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,27 @@ final class KeyCells {
       pending.push(new Cell(next.lower, boundary, keys.subList(0, index)));
     }
     return parts;
+  }
+
+  /**
+   * Joins adjacent {@code cells} while they have at most {@code maxKeyCount} keys together. A large
+   * key leaves ever smaller cells on both its sides, which would each become a file.
+   */
+  static List<Cell> joinSmallCells(List<Cell> cells, double maxKeyCount) {
+    List<Cell> joined = new ArrayList<>();
+    for (Cell cell : cells) {
+      if (!joined.isEmpty() && joined.getLast().keys.size() + cell.keys.size() <= maxKeyCount) {
+        Cell previous = joined.removeLast();
+        joined.add(
+            new Cell(
+                previous.lower,
+                cell.upper,
+                Stream.concat(previous.keys.stream(), cell.keys.stream()).toList()));
+      } else {
+        joined.add(cell);
+      }
+    }
+    return joined;
   }
 
   /** Returns the value above {@code low}, and at most {@code high}, with the shortest prefix. */

@@ -128,9 +128,10 @@ final class TierRanges {
   private List<RowRange> listKeyRanges(Filter rowFilter, double maxSliceShare) {
     TypeKind kind = keyColumn.type().kind();
     List<List<RowRange.Slice>> files = new ArrayList<>();
-    for (KeyCells.Cell cell :
-        KeyCells.divideCell(
-            new KeyCells.Cell(null, null, keys), kind, maxCellShare / rowShareOfSample)) {
+    double maxKeyCount = maxCellShare / rowShareOfSample;
+    List<KeyCells.Cell> cells =
+        KeyCells.divideCell(new KeyCells.Cell(null, null, keys), kind, maxKeyCount);
+    for (KeyCells.Cell cell : KeyCells.joinSmallCells(cells, maxKeyCount / 4)) {
       List<RowRange.Slice> slices = new ArrayList<>();
       for (KeyCells.Cell part : KeyCells.divideCell(cell, kind, maxSliceShare / rowShareOfSample)) {
         Filter range =

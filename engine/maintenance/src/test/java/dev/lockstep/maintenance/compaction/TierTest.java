@@ -19,6 +19,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MergeHelper;
+import dev.lockstep.query.InternalSession;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -28,10 +29,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The layout of history, with all sizes at 1/4,096 of their defaults. One day fills one sealed
@@ -232,6 +236,51 @@ class TierTest {
     assertThat(warehouse.readRows(table))
         .hasSizeGreaterThan(4 * ROWS_PER_DAY)
         .allMatch(row -> (Long) row.getFirst() >= 800);
+  }
+
+  /** Half of the rows have one tenant, which no range of keys divides. */
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 20, 100_000_000})
+  void keepsFilesBoundedWithLargeTenantAndAnyMemory(long memoryBytes) {
+    warehouse.setMergesTiers(false);
+    for (int day = 0; day < 24; day++) {
+      appendDay(
+          day, /* lateShare= */ 0, () -> random.nextBoolean() ? 7 : random.nextLong(TENANT_COUNT));
+      compactTable();
+    }
+    List<List<Object>> expectedRows = warehouse.readRows(table);
+    Snapshot snapshot = warehouse.getLatest();
+    Table current = snapshot.getTable(table);
+    List<FileEntry> inputs = listEntries(Filter.all());
+    CompactionPlan plan =
+        new CompactionPlan(current, inputs, CompactionPlan.Output.KEY_RANGES, FIRST_TIER_LEVEL);
+    Supplier<InternalSession> sessions =
+        () -> warehouse.engine.openSession(PlanRunner.createQueryContext(snapshot));
+
+    try (InternalSession session = sessions.get()) {
+      warehouse.commit(
+          stager ->
+              List.of(
+                  new Change.Compact(
+                      TableTarget.of(current),
+                      snapshot.getVersion(),
+                      inputs.stream().map(FileEntry::getKey).toList(),
+                      new TableRewriter(
+                              plan,
+                              plan.merges().getFirst(),
+                              current.getSchema().getSortColumns(),
+                              new FileWeights(MAX_OUTPUT_BYTES),
+                              new MergeMemory(memoryBytes),
+                              session,
+                              sessions,
+                              stager)
+                          .writeOutputs())));
+    }
+
+    assertThat(listFiles(Filter.all())).filteredOn(file -> file.rowCount() < 50).hasSizeLessThan(3);
+    assertThat(listFiles(Filter.equalTo(TENANT, Value.ofLong(7)))).hasSizeGreaterThan(1);
+    assertThat(listFiles(Filter.equalTo(TENANT, Value.ofLong(5_000)))).hasSize(1);
+    assertThat(warehouse.readRows(table)).containsExactlyInAnyOrderElementsOf(expectedRows);
   }
 
   private void appendSealedDays(int fromDay, int toDay, double lateShare) {
