@@ -8,7 +8,6 @@ See journal/fragments.md.
 import argparse
 import json
 import os
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -37,6 +36,7 @@ SCHEMA = [
     ),
     "CREATE POLICY own ON ALL TABLES IN SCHEMA f USING (tenant = lockstep_claim('tenant'))",
 ]
+OTHER_TENANTS_INSERT = "INSERT INTO f.events VALUES (2, 0, 0, TIMESTAMP '2027-02-01', 0, 0)"
 # The bound differs in each run, as that of a dashboard does, but selects all rows.
 WINDOW = "at_time >= TIMESTAMP '2026-01-01' + INTERVAL ({run}) SECOND"
 STATEMENTS = {
@@ -133,10 +133,10 @@ def time_statement(url: str, token: str, sql: str, expected_rows: list[Any]) -> 
 def measure_statements(loader_url: str, urls: list[str], admin_token: str) -> None:
     tenant = {"name": "tenant", "read": ["f"], "claims": {"tenant": "1"}}
     token = post_json(f"{loader_url}/v1/tokens", admin_token, tenant)["token"]
-    print("statement first_ms | cold_ms | warm_ms | median")
+    print("statement first_ms | cold_ms | warm_ms | warm_after_commit_ms")
     for name, template in STATEMENTS.items():
         runs = (template.format(run=run) for run in range(1000))
-        reference = post_json(f"{loader_url}/v1/query", admin_token, {"sql": next(runs)})
+        reference = post_json(f"{loader_url}/v1/query", token, {"sql": next(runs)})
         rows = reference["results"][0]["rows"]
         times_ms = []
         for _ in range(4):
@@ -146,7 +146,11 @@ def measure_statements(loader_url: str, urls: list[str], admin_token: str) -> No
                 )
             times_ms.append(time_statement(urls[0], token, next(runs), rows))
         warm_ms = [time_statement(urls[0], token, next(runs), rows) for _ in range(WARM_RUN_COUNT)]
-        columns = [times_ms[:1], times_ms[1:], warm_ms, [statistics.median(warm_ms)]]
+        changed_ms = []
+        for _ in range(WARM_RUN_COUNT):
+            commit_sql(loader_url, admin_token, [OTHER_TENANTS_INSERT])
+            changed_ms.append(time_statement(urls[0], token, next(runs), rows))
+        columns = [times_ms[:1], times_ms[1:], warm_ms, changed_ms]
         print(name, " | ".join(" ".join(f"{ms:.0f}" for ms in column) for column in columns))
 
 

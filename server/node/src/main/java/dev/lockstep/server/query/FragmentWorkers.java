@@ -40,6 +40,11 @@ final class FragmentWorkers {
     return names;
   }
 
+  /** Returns whether the node is much slower than its peers, and so would end every statement. */
+  boolean isImpaired(String name) {
+    return view.isInImpairedMinority(requireNonNull(membersByName.get(name)));
+  }
+
   String getAddress(String name) {
     return requireNonNull(membersByName.get(name)).rpcAddress();
   }

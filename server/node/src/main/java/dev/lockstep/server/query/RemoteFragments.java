@@ -76,7 +76,7 @@ public final class RemoteFragments {
 
       @Override
       public boolean isResponsive(String node) {
-        return rpcClient.isResponsive(getAddress(node));
+        return rpcClient.isResponsive(getAddress(node)) && !workers.get().isImpaired(node);
       }
 
       @Override
