@@ -24,6 +24,7 @@ DAY_COUNT = 30
 COMMITS_PER_DAY = 6
 VEHICLE_COUNT = 25_000
 WARM_RUN_COUNT = 7
+COMMITS_PER_RUN = 5
 SCHEMA = [
     "CREATE SCHEMA f",
     (
@@ -133,7 +134,7 @@ def time_statement(url: str, token: str, sql: str, expected_rows: list[Any]) -> 
 def measure_statements(loader_url: str, urls: list[str], admin_token: str) -> None:
     tenant = {"name": "tenant", "read": ["f"], "claims": {"tenant": "1"}}
     token = post_json(f"{loader_url}/v1/tokens", admin_token, tenant)["token"]
-    print("statement first_ms | cold_ms | warm_ms | warm_after_commit_ms")
+    print("statement first_ms | cold_ms | warm_ms | warm_after_commits_ms")
     for name, template in STATEMENTS.items():
         runs = (template.format(run=run) for run in range(1000))
         reference = post_json(f"{loader_url}/v1/query", token, {"sql": next(runs)})
@@ -148,7 +149,8 @@ def measure_statements(loader_url: str, urls: list[str], admin_token: str) -> No
         warm_ms = [time_statement(urls[0], token, next(runs), rows) for _ in range(WARM_RUN_COUNT)]
         changed_ms = []
         for _ in range(WARM_RUN_COUNT):
-            commit_sql(loader_url, admin_token, [OTHER_TENANTS_INSERT])
+            for _ in range(COMMITS_PER_RUN):
+                commit_sql(loader_url, admin_token, [OTHER_TENANTS_INSERT])
             changed_ms.append(time_statement(urls[0], token, next(runs), rows))
         columns = [times_ms[:1], times_ms[1:], warm_ms, changed_ms]
         print(name, " | ".join(" ".join(f"{ms:.0f}" for ms in column) for column in columns))

@@ -408,9 +408,17 @@ final class NodeAssembly {
         tenantShares,
         new QuotaLimiter(tokens.getQuotas()::findQuota, CLOCK),
         recorder,
-        isEnabled(Optimization.FRAGMENTS)
-            ? new RemoteFragments(config.name(), membership::getView, rpcClient)
-            : null);
+        isEnabled(Optimization.FRAGMENTS) ? createRemoteFragments() : null);
+  }
+
+  private RemoteFragments createRemoteFragments() {
+    RemoteFragments fragments =
+        new RemoteFragments(config.name(), membership::getView, rpcClient, nodeCache);
+    metrics.addCounter(
+        "fragment_metadata_nodes",
+        "Metadata nodes that came from the coordinator of a fragment",
+        fragments::getReceivedNodeCount);
+    return fragments;
   }
 
   private QueryService startQueryService(

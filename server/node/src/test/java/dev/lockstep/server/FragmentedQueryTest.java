@@ -73,6 +73,7 @@ class FragmentedQueryTest {
     ApiResponse first = gateway.query(TOTALS);
     assertThat(first.expectRows()).isEqualTo(ALL_ROWS);
     assertThat(getNodeCount(first)).isGreaterThan(1);
+    assertThat(sumMetric("lockstep_fragment_metadata_nodes_total")).isPositive();
 
     gateway.commitSql("DELETE FROM d.t WHERE n % 2 = 1").expectOk();
     assertThat(gateway.query(TOTALS).expectRows()).isEqualTo("[[1,600,359400],[2,200,279800]]");

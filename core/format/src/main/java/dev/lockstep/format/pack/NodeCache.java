@@ -205,8 +205,13 @@ public final class NodeCache implements NodeReader {
 
   @Override
   public List<Node> readNodes(List<NodeRef> refs) {
+    return readNodes(refs, new NodeFetcher(rangeReader));
+  }
+
+  /** Like {@link #readNodes(List)}, but misses go to {@code source} instead of the store. */
+  public List<Node> readNodes(List<NodeRef> refs, NodeReader source) {
     return NodeFetcher.fillMissing(
-        refs, this::findCached, missing -> fetchAndCache(new NodeFetcher(rangeReader), missing));
+        refs, this::findCached, missing -> fetchAndCache(source, missing));
   }
 
   private List<Node> fetchAndCache(NodeReader fetcher, List<NodeRef> refs) {

@@ -53,6 +53,9 @@ public final class ForwardedQueryHandler {
 
   public void register(RpcServer rpcServer) {
     rpcServer.registerStream(STREAM_PAGE, this::selectQueue, this::streamPage);
+    if (executor.fragments != null) {
+      executor.fragments.register(rpcServer);
+    }
   }
 
   private RpcServer.CallQueue selectQueue(byte[] encodedQuery) {
@@ -120,7 +123,10 @@ public final class ForwardedQueryHandler {
       ByteString answer =
           RemoteFragments.encodeResult(
                   executor.computeFragment(
-                      caller, request, RemoteFragments.decodeRequest(request, query.getFragment())))
+                      caller,
+                      request,
+                      RemoteFragments.decodeRequest(request, query.getFragment()),
+                      query.getFragment().getCoordinatorAddress()))
               .toByteString();
 
       int start = 0;

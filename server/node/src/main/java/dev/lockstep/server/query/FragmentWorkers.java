@@ -19,21 +19,33 @@ final class FragmentWorkers {
   private final ClusterView view;
   private final Map<String, Member> membersByName;
   private final List<String> names;
+  private final String ownAddress;
   private final Map<Map.Entry<String, Integer>, List<FragmentCluster.Shard>> shardsByKeyColumn =
       new ConcurrentHashMap<>();
 
-  FragmentWorkers(ClusterView view) {
+  FragmentWorkers(ClusterView view, String ownName) {
     this.view = view;
     this.membersByName =
         view.getMembers().stream()
             .filter(member -> member.duties().contains(Duty.QUERY) && !view.isStandby(member))
             .collect(toMap(Member::name, member -> member));
+    this.ownAddress =
+        view.getMembers().stream()
+            .filter(member -> member.name().equals(ownName))
+            .map(Member::rpcAddress)
+            .findAny()
+            .orElse("");
     this.names = List.copyOf(membersByName.keySet());
   }
 
   @SuppressWarnings("ReferenceEquality") // A view is immutable, and large.
   boolean isOf(ClusterView other) {
     return view == other;
+  }
+
+  /** Returns an empty text while this node is not in the view. */
+  String getOwnAddress() {
+    return ownAddress;
   }
 
   List<String> listNames() {

@@ -151,7 +151,8 @@ public final class LocalExecutor {
    * Computes a part of another node's statement, under the quota of its tenant. Only a key range is
    * load on a dataset, and only the coordinator logs the statement.
    */
-  FragmentResult computeFragment(Caller caller, QueryRequest request, FragmentRequest fragment) {
+  FragmentResult computeFragment(
+      Caller caller, QueryRequest request, FragmentRequest fragment, String coordinatorAddress) {
     LocalPage page =
         new LocalPage(
             this,
@@ -160,6 +161,11 @@ public final class LocalExecutor {
             fragment.rows() instanceof FragmentRows.Keys ? request.guessDatasets() : List.of(),
             ShapeHistory.computeShape(request.listSqlTexts()) + 1);
     page.isFragment = true;
+    if (fragments != null && !coordinatorAddress.isEmpty()) {
+      CoordinatorMetadata metadata = fragments.openMetadata(coordinatorAddress);
+      page.cleanups.push(metadata::close);
+      page.snapshotAdapter = snapshot -> snapshots.replaceReader(snapshot, metadata);
+    }
     try (var _ = startPage(page, /* isConfirmedByCaller= */ false)) {
       return engine.computeFragment(requireNonNull(page.context), fragment);
     }
@@ -189,7 +195,7 @@ public final class LocalExecutor {
         Suppliers.memoize(
             () -> {
               try (var opened = page.openSnapshot(new VersionSelector.Latest())) {
-                return opened.snapshot();
+                return page.snapshotAdapter.apply(opened.snapshot());
               }
             });
 
@@ -233,7 +239,9 @@ public final class LocalExecutor {
                       selector instanceof VersionSelector.Latest ? opened::snapshot : latest));
             }
             case ReadSource.Leased leased ->
-                QueryContext.of(snapshots.openLeased(leased), grants.toAccessPolicy(latest));
+                QueryContext.of(
+                    page.snapshotAdapter.apply(snapshots.openLeased(leased)),
+                    grants.toAccessPolicy(latest));
             case ReadSource.Uncommitted(Transaction transaction) -> transaction.getQueryContext();
           };
       // Waiting for the latest policies must not hold a slot.

@@ -34,6 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A page that this node executes, from its admission to its last row. */
@@ -69,6 +70,7 @@ final class LocalPage implements PageSource {
   private long admissionNanos;
   private boolean hasFailed;
   boolean isFragment;
+  UnaryOperator<Snapshot> snapshotAdapter = UnaryOperator.identity();
   private boolean isVersionConfirmed = true;
 
   LocalPage(

@@ -10,11 +10,13 @@ import dev.lockstep.cluster.membership.ClusterView;
 import dev.lockstep.cluster.routing.QueryRouter;
 import dev.lockstep.cluster.rpc.ResponseStream;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.operator.fragment.FragmentRunner;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.table.Table;
@@ -32,6 +34,7 @@ import dev.lockstep.server.proto.ResultFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +43,29 @@ public final class RemoteFragments {
   private final String ownName;
   private final Supplier<ClusterView> view;
   private final RpcClient rpcClient;
+  private final NodeCache nodeCache;
+  private final LongAdder receivedNodeCount = new LongAdder();
   private volatile @Nullable FragmentWorkers latestWorkers;
 
-  public RemoteFragments(String ownName, Supplier<ClusterView> view, RpcClient rpcClient) {
+  public RemoteFragments(
+      String ownName, Supplier<ClusterView> view, RpcClient rpcClient, NodeCache nodeCache) {
     this.ownName = ownName;
+    this.nodeCache = nodeCache;
     this.view = view;
     this.rpcClient = rpcClient;
+  }
+
+  void register(RpcServer rpcServer) {
+    CoordinatorMetadata.register(rpcServer, nodeCache);
+  }
+
+  CoordinatorMetadata openMetadata(String coordinatorAddress) {
+    return new CoordinatorMetadata(nodeCache, rpcClient, coordinatorAddress, receivedNodeCount);
+  }
+
+  /** Returns the metadata nodes that this node has read from coordinators. */
+  public long getReceivedNodeCount() {
+    return receivedNodeCount.sum();
   }
 
   /**
@@ -86,7 +106,13 @@ public final class RemoteFragments {
 
       @Override
       public Call startCall(String node, FragmentRequest fragment, Semaphore events) {
-        ForwardedQuery query = encodeQuery(principal, request, requireNonNull(snapshot), fragment);
+        ForwardedQuery query =
+            encodeQuery(
+                principal,
+                request,
+                requireNonNull(snapshot),
+                fragment,
+                workers.get().getOwnAddress());
         return new RemoteCall(
             rpcClient.openStream(
                 getAddress(node), ForwardedQueryHandler.STREAM_PAGE, query, events));
@@ -102,14 +128,18 @@ public final class RemoteFragments {
     ClusterView current = view.get();
     FragmentWorkers workers = latestWorkers;
     if (workers == null || !workers.isOf(current)) {
-      workers = new FragmentWorkers(current);
+      workers = new FragmentWorkers(current, ownName);
       latestWorkers = workers;
     }
     return workers;
   }
 
   private static ForwardedQuery encodeQuery(
-      Principal principal, QueryRequest page, Snapshot snapshot, FragmentRequest fragment) {
+      Principal principal,
+      QueryRequest page,
+      Snapshot snapshot,
+      FragmentRequest fragment,
+      String ownAddress) {
     QueryRequest request =
         new QueryRequest(
             List.of(SqlStatement.of(fragment.sql(), List.of())),
@@ -121,6 +151,7 @@ public final class RemoteFragments {
             fragment.now());
     ForwardedFragment.Builder encoded =
         ForwardedFragment.newBuilder()
+            .setCoordinatorAddress(ownAddress)
             .addAllParameters(fragment.parameters())
             .setPlanFingerprint(fragment.planFingerprint())
             .setNodeIndex(fragment.task().nodeIndex())

@@ -195,6 +195,11 @@ public final class SnapshotSource {
     return resolver.translateFailure(version, failure);
   }
 
+  /** Returns the same version, which reads its metadata from {@code otherReader}. */
+  Snapshot replaceReader(Snapshot snapshot, NodeReader otherReader) {
+    return feed.addHints(Snapshot.open(otherReader, snapshot.getVersion(), snapshot.getRootRef()));
+  }
+
   public Snapshot openLeased(ReadSource.Leased source) {
     return feed.addHints(Snapshot.open(reader, source.version(), source.root()));
   }
