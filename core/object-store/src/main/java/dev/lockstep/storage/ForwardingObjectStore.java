@@ -43,7 +43,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     delegate.putFileIfAbsent(key, file);
   }
 
-  @Override
+  @Override public boolean tryCopyObject(String sourceKey, String key) { return delegate.tryCopyObject(sourceKey, key); }
+
+@Override
   public byte[] getObject(String key) {
     return delegate.getObject(key);
   }

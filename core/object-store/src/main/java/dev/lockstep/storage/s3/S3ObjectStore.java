@@ -139,7 +139,9 @@ public final class S3ObjectStore implements ObjectStore {
     writer.putFileIfAbsent(key, file);
   }
 
-  @Override
+  @Override public boolean tryCopyObject(String sourceKey, String key) { return writer.tryCopyObject(sourceKey, key); }
+
+@Override
   public byte[] getObject(String key) {
     return reader.getObject(key);
   }

@@ -12,9 +12,10 @@ import java.util.function.Function;
  * Where the operator allows backups, and how to reach them.
  *
  * @param storeFactory opens a client that its caller closes
+ * @param sharesServer whether the locations are on the warehouse's server, which can then copy
  */
 public record BackupLocations(
-    List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory) {
+    List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory, boolean sharesServer) {
   public static final BackupLocations NONE =
       new BackupLocations(
           List.of(),
@@ -26,7 +27,9 @@ public record BackupLocations(
     prefixes = List.copyOf(prefixes);
   }
 
-  StoreLocation parseAllowedLocation(String uri, StoreLocation warehouse) {
+  public BackupLocations(List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory) { this(prefixes, storeFactory, /* sharesServer= */ false); }
+
+StoreLocation parseAllowedLocation(String uri, StoreLocation warehouse) {
     StoreLocation location = StoreLocation.parse(uri);
     if (prefixes.stream().noneMatch(prefix -> prefix.containsKey(location.toString()))) {
       throw new LockstepException(

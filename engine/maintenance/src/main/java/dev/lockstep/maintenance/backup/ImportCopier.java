@@ -1,4 +1,5 @@
 package dev.lockstep.maintenance.backup;
+import dev.lockstep.storage.ObjectSuffix;
 
 import static java.util.Objects.requireNonNull;
 
@@ -137,7 +138,14 @@ final class ImportCopier {
   /** Leaves an intact copy alone: an interrupted or concurrent backup may have stored it. */
   private void ensureIntactCopy(FileLocation file, String sourceKey, String key) {
     if (target.findSize(key).isEmpty()) {
-      copier.copyObject(source, sourceKey, target, key);
+if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) {
+  ObjectSuffix content = source.getSuffix(sourceKey, (int) file.length());
+  FileVerifier.verifyImportedContent(file, content);
+  target.putIfAbsent(key, content.bytes());
+  copier.recordCopy(file.length());
+  return;
+}
+copier.copyObject(source, sourceKey, target, key);
     } else if (findDamage(file, key).isPresent()) {
       copier.replaceObject(source, sourceKey, target, key);
     } else {
@@ -153,8 +161,9 @@ final class ImportCopier {
 
   private Optional<LockstepException> findDamage(FileLocation file, String key) {
     try {
-      FileVerifier.verifyImported(target, file, key);
-      return Optional.empty();
+      Runnable check = () -> FileVerifier.verifyImported(target, file, key);
+if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) { check.run(); } else { copier.runLargeTransfer(check); }
+return Optional.empty();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
         throw e;

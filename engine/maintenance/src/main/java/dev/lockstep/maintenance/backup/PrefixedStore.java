@@ -32,7 +32,9 @@ record PrefixedStore(ObjectStore parent, String keyPrefix) implements ObjectStor
     parent.putFileIfAbsent(keyPrefix + key, file);
   }
 
-  @Override
+  @Override public boolean tryCopyObject(String sourceKey, String key) { return parent.tryCopyObject(sourceKey, keyPrefix + key); }
+
+@Override
   public byte[] getObject(String key) {
     return parent.getObject(keyPrefix + key);
   }

@@ -1,4 +1,5 @@
 package dev.lockstep.maintenance.verification;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -87,17 +88,31 @@ public final class FileVerifier {
 
   /** Throws {@code DATA_CORRUPTED} unless {@code key} holds the imported {@code file}. */
   public static void verifyImported(ObjectStore store, FileLocation file, String key) {
-    ObjectSuffix suffix = store.getSuffix(key, requireNonNull(file.tail()).length());
-    if (suffix.objectSize() != file.length()) {
+    if (file.length() <= READ_BYTES) {
+  verifyImportedContent(file, store.getSuffix(key, (int) file.length()));
+  return;
+}
+ParquetTail tail = parseTail(file, store.getSuffix(key, requireNonNull(file.tail()).length()));
+for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
+  int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
+  tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));
+}
+}
+
+/** Like {@link #verifyImported}, given as many of the object's last bytes as {@code file} has. */
+public static void verifyImportedContent(FileLocation file, ObjectSuffix content) {
+  ParquetTail tail = parseTail(file, content);
+  tail.verifyBlocks(/* offset= */ 0, ByteBuffer.wrap(content.bytes(), 0, (int) tail.getBodyLength()));
+}
+
+private static ParquetTail parseTail(FileLocation file, ObjectSuffix suffix) {
+if (suffix.objectSize() != file.length()) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
           "%s has %d bytes, but had %d when it was imported"
               .formatted(file, suffix.objectSize(), file.length()));
     }
-    ParquetTail tail = ParquetTail.parse(file, suffix.bytes());
-    for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
-      int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
-      tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));
-    }
-  }
+byte[] bytes = suffix.bytes();
+return ParquetTail.parse(file, Arrays.copyOfRange(bytes, bytes.length - requireNonNull(file.tail()).length(), bytes.length));
+}
 }

@@ -1,4 +1,6 @@
 package dev.lockstep.maintenance.verification;
+import java.util.Deque;
+import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
@@ -48,6 +50,11 @@ import java.util.function.Supplier;
  */
 public final class Verifier {
   private static final int MAX_CONCURRENT_READS = 32;
+
+// A small file takes one slot, and any other object its share of the concurrent reads.
+private static final int MAX_SLOT_COUNT = 512;
+private static final int MAX_SMALL_BYTES = 512 << 10;
+
   private static final int MAX_REPORTED_PROBLEMS = 100;
   private static final int VERSION_PAGE_SIZE = 10_000;
   private static final int MAX_PENDING_FILES = 200_000;
@@ -61,9 +68,13 @@ public final class Verifier {
     Range<Long> versions;
 
     DataObject(Range<Long> versions) {
-      this.versions = versions;
-    }
-  }
+      this.versions = versions; }
+
+/** The size of a pack is unknown. */
+int countSlots() {
+  FileLocation file = files.iterator().next();
+  return file.isPacked() || file.length() > MAX_SMALL_BYTES ? MAX_SLOT_COUNT / MAX_CONCURRENT_READS : 1;
+} }
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -85,7 +96,7 @@ public final class Verifier {
   private long metadataObjectCount;
   private long fileCount;
   private long byteCount;
-  private long problemCount;
+  private long problemCount; private long checkCount;
 
   /**
    * Creates a verifier.
@@ -247,29 +258,35 @@ public final class Verifier {
     pendingFileCount += object.files.add(file) ? 1 : 0;
   }
 
-  private void verifyPendingFiles() {
-    for (List<DataObject> objects :
-        Iterables.partition(pendingObjects.values(), MAX_CONCURRENT_READS)) {
-      var checks =
-          objects.stream()
-              .map(
-                  object ->
-                      CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler))
-              .toList();
-      for (int i = 0; i < objects.size(); i++) {
-        var check = checks.get(i);
-        checkObject(
-            objects.get(i).files.iterator().next().objectKey(),
-            objects.get(i).versions,
-            () -> scheduler.getResult(check));
-        fileCount += objects.get(i).files.size();
-        byteCount += objects.get(i).files.stream().mapToLong(FileLocation::length).sum();
-      }
-      progressListener.accept(createReport());
+/** Starts a check whenever the oldest has ended, so that no round trip waits for a whole batch. */
+private void verifyPendingFiles() {
+  Deque<RunningCheck> checks = new ArrayDeque<>();
+  int slotCount = 0;
+  for (DataObject object : pendingObjects.values()) {
+    while (slotCount + object.countSlots() > MAX_SLOT_COUNT) {
+      slotCount -= checks.getFirst().object.countSlots();
+      finishCheck(checks.removeFirst());
     }
-    pendingObjects.clear();
-    pendingFileCount = 0;
+    slotCount += object.countSlots();
+    checks.add(new RunningCheck(object, CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler)));
   }
+  checks.forEach(this::finishCheck);
+  progressListener.accept(createReport());
+  pendingObjects.clear();
+  pendingFileCount = 0;
+}
+
+private record RunningCheck(DataObject object, CompletableFuture<Void> result) {}
+
+private void finishCheck(RunningCheck check) {
+  Set<FileLocation> files = check.object.files;
+  checkObject(files.iterator().next().objectKey(), check.object.versions, () -> scheduler.getResult(check.result));
+  fileCount += files.size();
+  byteCount += files.stream().mapToLong(FileLocation::length).sum();
+  if (++checkCount % MAX_CONCURRENT_READS == 0) {
+    progressListener.accept(createReport());
+  }
+}
 
   /** Like {@link #checkReference}, for a check that reads only the object {@code key}. */
   public void checkObject(String key, Range<Long> versions, Runnable check) {

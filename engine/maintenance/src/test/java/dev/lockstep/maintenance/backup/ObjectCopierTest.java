@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ObjectCopierTest {
-  private static final int TASK_COUNT = 200;
+  private static final int TASK_COUNT = 1_000;
 
   @Test
   void runsLaterTasksBesideASlowOneWithBoundedConcurrency() {
@@ -22,7 +22,7 @@ class ObjectCopierTest {
     ObjectCopier.runConcurrently(
         IntStream.range(0, TASK_COUNT).boxed().toList(),
         index -> {
-          assertThat(runningCount.incrementAndGet()).isLessThanOrEqualTo(16);
+          assertThat(runningCount.incrementAndGet()).isLessThanOrEqualTo(ObjectCopier.MAX_CONCURRENT_COPIES);
           if (index == 0) {
             assertThat(awaitUninterruptibly(laterTasks, Duration.ofSeconds(30))).isTrue();
           } else {

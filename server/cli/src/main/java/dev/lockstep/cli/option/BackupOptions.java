@@ -61,6 +61,7 @@ public final class BackupOptions {
                         : new S3Credentials(accessKeyId, requireNonNull(secretAccessKey)),
                     warehouse.trustedCertificate(),
                     // A KMS key exists in one region only.
-                    endpoints == null && region == null ? warehouse.kmsKeyId() : null)));
+                    endpoints == null && region == null ? warehouse.kmsKeyId() : null)),
+/* sharesServer= */ endpoints == null || endpoints.equals(warehouse.endpoints()));
   }
 }
