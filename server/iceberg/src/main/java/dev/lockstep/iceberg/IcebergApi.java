@@ -43,7 +43,10 @@ public final class IcebergApi {
   private static final String TABLES = NAMESPACE + "/tables";
   private static final String TABLE = TABLES + "/{table}";
 
-  @FunctionalInterface
+  /** Tells the signer which of the two exports of a version the reader has. */
+private static final String PADDED_PARAMETER = "padded";
+
+@FunctionalInterface
   private interface SnapshotHandler {
     void handleRequest(Exchange exchange, Snapshot snapshot) throws IOException;
   }
@@ -207,15 +210,17 @@ public final class IcebergApi {
 
   private void loadTable(Exchange exchange, Snapshot snapshot) throws IOException {
     Table table = getRequestedTable(exchange, snapshot);
-    TableExport export = exporter.exportTable(snapshot, table);
+    // PyIceberg takes `column != value` for true in every row of a file without the column.
+boolean padsColumns = exchange.findHeader("User-Agent").filter(agent -> agent.contains("PyIceberg")).isPresent();
+TableExport export = exporter.exportTable(snapshot, table, padsColumns);
     Escaper escaper = UrlEscapers.urlPathSegmentEscaper();
     // The path has the export's version, which the prefix of a live warehouse lacks.
     String signerPath =
-        "v1/%d/namespaces/%s/tables/%s/sign"
+        "v1/%d/namespaces/%s/tables/%s/sign%s"
             .formatted(
                 snapshot.getVersion(),
                 escaper.escape(table.getName().dataset()),
-                escaper.escape(table.getName().name()));
+                escaper.escape(table.getName().name()), padsColumns ? "?" + PADDED_PARAMETER + "=true" : "");
     exchange.sendJson(
         Json.createObject()
             .putPOJO(
@@ -231,7 +236,7 @@ public final class IcebergApi {
     StoreRequest.checkAllowed(
         exportedFiles.containsKey(
             new ExportPrefix(snapshot.getVersion(), table.getId()),
-            () -> exporter.exportTable(snapshot, table),
+            () -> exporter.exportTable(snapshot, table, exchange.findQueryParameter(PADDED_PARAMETER).isPresent()),
             request.getKey()),
         "it does not read a file of the export of %s at version=%d"
             .formatted(table.getName(), snapshot.getVersion()));

@@ -61,7 +61,7 @@ final class ExportMemoryTest {
           };
       var _ =
           new TableExporter(store, services.engine(), services.maintenance())
-              .exportTable(snapshot, table);
+              .exportTable(snapshot, table, /* padsColumns= */ false);
       merge.join();
     }
     return finishOrder;

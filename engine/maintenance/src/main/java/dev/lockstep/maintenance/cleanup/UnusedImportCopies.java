@@ -1,4 +1,11 @@
 package dev.lockstep.maintenance.cleanup;
+import dev.lockstep.storage.ObjectNotFoundException;
+import com.google.common.base.Suppliers;
+import dev.lockstep.format.data.ExportChunk;
+import dev.lockstep.storage.ObjectStore;
+import com.google.common.collect.ListMultimap;
+import java.util.function.Supplier;
+import com.google.common.collect.LinkedListMultimap;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -21,23 +28,23 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds the {@link ImportCopy} objects that no retained version can export. A removed entry never
- * returns and schema ids only grow, so it reads only the first version of each retained range.
+ * Finds the objects of an {@link ImportCopy} or an {@link ExportChunk} that no retained version can
+ * export. A removed entry never returns and schema ids only grow, so it reads only the first version
+ * of each retained range.
  */
 final class UnusedImportCopies {
+  /** Objects that are usable while a table has this schema and all {@code entryIds}. */
+  private record SharedObjects(int schemaId, long lastEntryId, Supplier<List<Long>> entryIds, List<String> keys) {}
+
   private UnusedImportCopies() {}
 
   static List<String> selectKeys(MaintenanceContext context, Stream<String> keys) {
-    Multimap<Long, ImportCopy> copiesByTableId = LinkedHashMultimap.create();
-    keys.flatMap(key -> ImportCopy.parseKey(key).stream())
-        .forEach(copy -> copiesByTableId.put(copy.tableId(), copy));
+    Multimap<Long, SharedObjects> copiesByTableId = groupKeys(context.store(), keys);
     if (copiesByTableId.isEmpty()) {
       return List.of();
     }
     VersionSet retained = context.retention().readRetainedVersions();
-    copiesByTableId
-        .values()
-        .removeIf(copy -> retained.contains(Sequences.getVersion(copy.entryId())));
+    copiesByTableId.values().removeIf(copy -> retained.contains(Sequences.getVersion(copy.lastEntryId())));
     Head head = Head.read(context.nodes(), context.heads().readFromCatalog());
     // The entries of a shared index are older than their table.
     head.listSourceHolds(context.nodes()).stream()
@@ -55,17 +62,39 @@ final class UnusedImportCopies {
         }
       }
     }
-    return copiesByTableId.values().stream().map(ImportCopy::getObjectKey).toList();
+    return copiesByTableId.values().stream().flatMap(copy -> copy.keys().stream()).toList();
   }
 
-  private static void removeUsedCopies(Table table, Collection<ImportCopy> copies) {
+  private static Multimap<Long, SharedObjects> groupKeys(ObjectStore store, Stream<String> keys) {
+    Multimap<Long, SharedObjects> copiesByTableId = LinkedHashMultimap.create();
+    ListMultimap<ExportChunk, String> keysByChunk = LinkedListMultimap.create();
+    keys.forEach(key -> {
+      ExportChunk.findOwner(key).ifPresent(chunk -> keysByChunk.put(chunk, key));
+      ImportCopy.parseKey(key).ifPresent(copy -> copiesByTableId.put(copy.tableId(),
+          new SharedObjects(copy.schemaId(), copy.entryId(), () -> List.of(copy.entryId()), List.of(key))));
+    });
+    for (ExportChunk chunk : keysByChunk.keySet()) {
+      copiesByTableId.put(chunk.tableId(),
+          new SharedObjects(chunk.schemaId(), chunk.lastEntryId(), Suppliers.memoize(() -> readEntryIds(store, chunk)), List.copyOf(keysByChunk.get(chunk))));
+    }
+    return copiesByTableId;
+  }
+
+  /** Returns none if an earlier scan has deleted them, because no version could use the chunk. */
+  private static List<Long> readEntryIds(ObjectStore store, ExportChunk chunk) {
+    try {
+      return ExportChunk.decodeEntryIds(store.getObject(chunk.getEntryIdsKey()));
+    } catch (ObjectNotFoundException _) {
+      return List.of();
+    }
+  }
+
+  private static void removeUsedCopies(Table table, Collection<SharedObjects> copies) {
     if (!copies.isEmpty()) {
       int schemaId = table.getSchema().id();
-      Set<Long> entryIds =
-          table.listEntries(_ -> true, Integer.MAX_VALUE).stream()
-              .map(FileEntry::id)
-              .collect(toSet());
-      copies.removeIf(copy -> copy.schemaId() >= schemaId && entryIds.contains(copy.entryId()));
+      Set<Long> entryIds = table.listEntries(_ -> true, Integer.MAX_VALUE).stream().map(FileEntry::id).collect(toSet());
+      copies.removeIf(copy -> copy.schemaId() >= schemaId && entryIds.contains(copy.lastEntryId())
+          && !copy.entryIds().get().isEmpty() && entryIds.containsAll(copy.entryIds().get()));
     }
   }
 }

@@ -20,87 +20,83 @@ import java.util.Set;
  *
  * @param referencedFiles whole objects in which every row is live
  * @param changedFiles whole objects that readers can use, but of which rows may be deleted
- * @param imports imported files of which no later entry removes a row. Readers get a rewrite,
- *     because they verify no checksums and decode foreign files differently.
+ * @param copies files that readers cannot use, and of which no later entry removes a row. Each gets a rewrite that all versions share.
  * @param rewrites the other entries with rows, in groups that each become one file
  */
 record ExportPlan(
     List<DataFile> referencedFiles,
     List<FileEntry> changedFiles,
-    List<FileEntry> imports,
+    List<FileEntry> copies,
     List<List<FileEntry>> rewrites) {
   /** One rewrite takes at most this many input bytes, unless it has a single input. */
   static final long MAX_REWRITE_BYTES = 64 << 20;
 
   static final int MAX_REWRITE_FILES = 1_024;
 
+// Many small files are rewritten together, because each rewrite has a fixed cost.
+private static final long MIN_SEPARATE_COPY_BYTES = 4 << 20;
+private static final int MAX_SMALL_COPY_COUNT = 16;
+
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
     changedFiles = List.copyOf(changedFiles);
-    imports = List.copyOf(imports);
+    copies = List.copyOf(copies);
     rewrites = List.copyOf(rewrites);
   }
 
-  /**
-   * Plans the export of a table from all of its {@code entries}, without I/O.
-   *
-   * @param misreadEntryIds the standalone files that Iceberg would misread
-   */
-  static ExportPlan create(TableSchema schema, List<FileEntry> entries, Set<Long> misreadEntryIds) {
-    List<FileEntry> dataEntries =
-        entries.stream()
-            .filter(entry -> !entry.isDelete() && getFile(entry).rowCount() > 0)
-            .toList();
-    List<FileEntry> usableEntries =
-        dataEntries.stream()
-            .filter(entry -> !misreadEntryIds.contains(entry.id()))
-            .filter(entry -> !MergeRule.isConditional(schema, entry))
-            .filter(
-                entry ->
-                    getFile(entry).location().isImported()
-                        || isReadableInPlace(schema, getFile(entry)))
-            .toList();
-    Set<Long> usableIds = usableEntries.stream().map(FileEntry::id).collect(toSet());
-    BoundsTree candidates = new BoundsTree(usableEntries, schema.primaryKey());
+  /** Returns the ids of the data files among all {@code entries} from which no other removes a row. */
+  static Set<Long> findUnchangedIds(TableSchema schema, List<FileEntry> entries) {
+    List<FileEntry> files = entries.stream().filter(entry -> !entry.isDelete() && !MergeRule.isConditional(schema, entry)).toList();
+    if (!schema.hasPrimaryKey() && files.size() == entries.size()) {
+      return files.stream().map(FileEntry::id).collect(toSet());
+    }
+    BoundsTree candidates = new BoundsTree(files, schema.primaryKey());
     for (FileEntry entry : entries) {
-      findRemovedRows(schema, entry)
-          .ifPresent(
-              filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
+      findRemovedRows(schema, entry).ifPresent(filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
     }
-    Set<Long> unchangedIds =
-        candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
-    List<DataFile> referencedFiles = new ArrayList<>();
-    List<FileEntry> imports = new ArrayList<>();
-    List<FileEntry> inputs = new ArrayList<>();
-    List<FileEntry> changedFiles = new ArrayList<>();
-    for (FileEntry entry : dataEntries) {
-      DataFile file = getFile(entry);
-      boolean isUnchanged = unchangedIds.contains(entry.id());
-      if (file.location().isImported()) {
-        (isUnchanged ? imports : inputs).add(entry);
-      } else if (isUnchanged && !file.hasDeletionVector()) {
-        referencedFiles.add(file);
-      } else if (usableIds.contains(entry.id())
-          && file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT) {
-        changedFiles.add(entry);
-      } else {
-        inputs.add(entry);
-      }
-    }
-    return new ExportPlan(referencedFiles, changedFiles, imports, groupInputs(inputs));
+    return candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
   }
 
-  private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
-    return !file.location().isPacked()
+  /**
+   * Plans the export of some data files of a table, without I/O.
+   *
+   * @param unusableEntryIds the standalone files that the reader would misread
+   */
+  static ExportPlan create(TableSchema schema, List<FileEntry> entries, Set<Long> unchangedIds, Set<Long> unusableEntryIds) {
+    List<DataFile> referencedFiles = new ArrayList<>();
+    List<FileEntry> copies = new ArrayList<>();
+    List<FileEntry> inputs = new ArrayList<>();
+    List<FileEntry> changedFiles = new ArrayList<>();
+    for (FileEntry entry : entries) {
+      DataFile file = getFile(entry);
+      boolean isUnchanged = unchangedIds.contains(entry.id());
+      if (unusableEntryIds.contains(entry.id()) || MergeRule.isConditional(schema, entry) || !isReadableInPlace(schema, file)) {
+        (isUnchanged && !file.location().isPacked() ? copies : inputs).add(entry);
+      } else if (isUnchanged && !file.hasDeletionVector()) {
+        referencedFiles.add(file);
+      } else {
+        (file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT ? changedFiles : inputs).add(entry);
+      }
+    }
+    List<FileEntry> smallCopies = copies.stream().filter(entry -> getFile(entry).location().length() < MIN_SEPARATE_COPY_BYTES).toList();
+    if (smallCopies.size() > MAX_SMALL_COPY_COUNT) {
+      copies.removeAll(Set.copyOf(smallCopies));
+      inputs.addAll(smallCopies);
+    }
+    return new ExportPlan(referencedFiles, changedFiles, copies, groupInputs(inputs));
+  }
+
+  /** Readers verify no checksums of an imported file, and decode foreign files differently. */
+private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
+    return !file.location().isPacked() && !file.location().isImported()
         && file.listUncheckedColumnIds().isEmpty()
         && !hasConvertedColumn(schema, file)
         && !hasDroppedColumn(schema, file)
-        && !lacksColumn(schema, file);
+        ;
   }
 
   /** PyIceberg takes {@code column != value} for true in every row of a file without the column. */
-  private static boolean lacksColumn(TableSchema schema, DataFile file) {
-    return !Set.copyOf(file.columnIds()).containsAll(schema.getColumnIds());
+  static boolean lacksColumn(TableSchema schema, FileEntry entry) { return !Set.copyOf(getFile(entry).columnIds()).containsAll(schema.getColumnIds());
   }
 
   /** A signature covers the whole file, and the reader of a clone may never have had the column. */
@@ -110,7 +106,7 @@ record ExportPlan(
         .anyMatch(id -> id != ImportIds.COLUMN.id() && !columnIds.contains(id));
   }
 
-  private static DataFile getFile(FileEntry entry) {
+  static DataFile getFile(FileEntry entry) {
     return entry.content().findFile().orElseThrow();
   }
 

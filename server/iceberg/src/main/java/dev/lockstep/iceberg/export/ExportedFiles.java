@@ -1,4 +1,7 @@
 package dev.lockstep.iceberg.export;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -31,6 +34,7 @@ import org.apache.iceberg.io.OutputFile;
  */
 public final class ExportedFiles {
   private static final long MAX_CACHED_BYTES = 64 << 20;
+  private static final int MAX_CONCURRENT_READS = 32;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final ObjectStore store;
@@ -38,12 +42,12 @@ public final class ExportedFiles {
   /** Keyed, so that no client can choose a colliding key. */
   private final HashFunction hashFunction;
 
-  /** The sorted hashes of each export's data file locations. */
-  private final AsyncCache<ExportPrefix, long[]> hashesByExport =
+  /** The sorted hashes of the locations that each export lists, by its own location. */
+  private final AsyncCache<String, long[]> hashesByExport =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher(
-              (ExportPrefix _, long[] hashes) -> ENTRY_OVERHEAD_BYTES + hashes.length * Long.BYTES)
+              (String _, long[] hashes) -> ENTRY_OVERHEAD_BYTES + hashes.length * Long.BYTES)
           .expireAfterAccess(Duration.ofHours(1))
           .buildAsync();
 
@@ -59,29 +63,30 @@ public final class ExportedFiles {
     if (key.startsWith(prefix.getKey(""))) {
       return true;
     }
-    long[] hashes =
-        Futures.await(
-            hashesByExport.get(
-                prefix,
-                (_, _) ->
-                    CompletableFuture.supplyAsync(
-                        () -> readHashes(export.get()), Futures.VIRTUAL_THREADS)));
+    TableExport table = export.get();
+    long[] hashes = Futures.await(hashesByExport.get(table.metadataLocation(), (_, _) -> CompletableFuture.supplyAsync(() -> readHashes(table), Futures.VIRTUAL_THREADS)));
     return Arrays.binarySearch(hashes, hashLocation(store.getLocation().toAbsoluteKey(key))) >= 0;
   }
 
   private long[] readHashes(TableExport export) {
     TableMetadata metadata = TableMetadataParser.fromJson(export.metadataJson());
     FileIO files = new ReadOnlyFileIo(store);
-    LongStream.Builder hashes = LongStream.builder();
-    for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(files)) {
-      try (CloseableIterable<String> locations =
-          ManifestFiles.readPaths(manifest, files, metadata.specsById())) {
-        locations.forEach(location -> hashes.add(hashLocation(location)));
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot read manifest " + manifest.path(), e);
-      }
+    return metadata.currentSnapshot().allManifests(files).stream()
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, manifest -> readHashes(manifest, files, metadata)))
+        .flatMapToLong(Arrays::stream).sorted().toArray();
+  }
+
+  /** Includes the manifest itself, which may be shared with other exports. */
+  private long[] readHashes(ManifestFile manifest, FileIO files, TableMetadata metadata) {
+    LongStream.Builder hashes = LongStream.builder().add(hashLocation(manifest.path()));
+    try (CloseableIterable<String> locations = manifest.content() == ManifestContent.DATA
+        ? ManifestFiles.readPaths(manifest, files, metadata.specsById())
+        : CloseableIterable.transform(ManifestFiles.readDeleteManifest(manifest, files, metadata.specsById()), DeleteFile::location)) {
+      locations.forEach(location -> hashes.add(hashLocation(location)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read manifest " + manifest.path(), e);
     }
-    return hashes.build().sorted().toArray();
+    return hashes.build().toArray();
   }
 
   private long hashLocation(String location) {

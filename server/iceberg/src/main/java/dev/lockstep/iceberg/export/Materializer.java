@@ -1,4 +1,5 @@
 package dev.lockstep.iceberg.export;
+import java.util.function.UnaryOperator;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -80,22 +81,20 @@ final class Materializer {
     }
   }
 
-  /** Stores the {@link ImportCopy} of {@code entry}, of which no later entry may remove a row. */
-  DataFile writeCopy(Snapshot snapshot, Table table, FileEntry entry) {
+  /** Stores the {@link ImportCopy} of {@code entry}, of which no later entry may remove a row. Returns empty if the file has no row. */
+  Optional<DataFile> writeCopy(Snapshot snapshot, Table table, FileEntry entry) {
     // An export of another version may have stored it while this one wrote its earlier files.
     try {
       return findCopy(table, entry)
-          .or(() -> writeFile(getCopyKey(table, entry), snapshot, table, List.of(entry)))
-          .orElseThrow();
+          .or(() -> writeFile(getCopyKey(table, entry), snapshot, table, List.of(entry)));
     } catch (ObjectAlreadyExistsException _) {
-      return findCopy(table, entry).orElseThrow();
+      return Optional.of(findCopy(table, entry).orElseThrow());
     }
   }
 
-  /** Returns the file under {@code prefix}, or empty if no row of {@code inputs} is live. */
+  /** Returns the file, whose name {@code keys} turns into its key, or empty if no row of {@code inputs} is live. */
   Optional<DataFile> writeLiveRows(
-      ExportPrefix prefix, Snapshot snapshot, Table table, List<FileEntry> inputs) {
-    return writeFile(prefix.getKey(UUID.randomUUID() + ".parquet"), snapshot, table, inputs);
+      UnaryOperator<String> keys, Snapshot snapshot, Table table, List<FileEntry> inputs) { return writeFile(keys.apply(UUID.randomUUID() + ".parquet"), snapshot, table, inputs);
   }
 
   private static String getCopyKey(Table table, FileEntry entry) {

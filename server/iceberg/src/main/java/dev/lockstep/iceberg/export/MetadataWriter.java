@@ -1,4 +1,10 @@
 package dev.lockstep.iceberg.export;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestFile;
+import java.io.IOException;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import java.io.UncheckedIOException;
+import org.apache.iceberg.ManifestWriter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -39,22 +45,25 @@ final class MetadataWriter {
     this.schema = schema;
   }
 
-  /** Writes the manifests and the manifest list, and returns the table metadata as JSON. */
-  String writeManifests(List<DataFile> files, List<DeleteFile> deleteFiles) {
+  /**
+   * Writes the manifests of {@code files} and the manifest list, which also has {@code
+   * sharedManifests}, and returns the table metadata as JSON.
+   */
+  String writeManifests(List<DataFile> files, List<ManifestFile> sharedManifests, List<PositionDeletes.Description> deletes) {
     BufferedTableOperations operations = new BufferedTableOperations(createEmptyTable());
     BaseTable table = new BaseTable(operations, prefix.getDirectory(), _ -> {});
-    if (deleteFiles.isEmpty()) {
-      AppendFiles append = table.newFastAppend();
-      files.forEach(file -> append.appendFile(convertFile(file)));
-      commitUpdate(append);
-    } else {
-      // A position delete applies to the data files of its own commit.
+    AppendFiles append = table.newFastAppend();
+    sharedManifests.forEach(append::appendManifest);
+    files.forEach(file -> append.appendFile(convertFile(file)));
+    commitUpdate(append);
+    if (!deletes.isEmpty()) {
+      // Only an append takes manifests. Its snapshot still has the deleted rows, and so must go.
+      List<Long> appendId = List.of(table.currentSnapshot().snapshotId());
       RowDelta delta = table.newRowDelta();
-      files.forEach(file -> delta.addRows(convertFile(file)));
-      deleteFiles.forEach(delta::addDeletes);
+      deletes.forEach(description -> delta.addDeletes(description.toDeleteFile()));
       commitUpdate(delta);
+      operations.commit(operations.current(), TableMetadata.buildFrom(operations.current()).removeSnapshots(appendId).discardChanges().build());
     }
-
     Futures.mapConcurrently(
         operations.getFilesByName().entrySet(),
         file -> {
@@ -65,7 +74,20 @@ final class MetadataWriter {
     return TableMetadataParser.toJson(operations.current());
   }
 
-  // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
+  /** Stores a manifest under {@code key} that any snapshot can take. {@code files} is not empty. */
+ManifestFile writeSharedManifest(String key, List<DataFile> files) {
+  InMemoryOutputFile output = new InMemoryOutputFile(store.getLocation().toAbsoluteKey(key));
+  ManifestWriter<org.apache.iceberg.DataFile> writer = ManifestFiles.write(FORMAT_VERSION, createEmptyTable().spec(), output, /* snapshotId= */ null);
+  try (writer) {
+    files.forEach(file -> writer.add(convertFile(file)));
+  } catch (IOException e) {
+    throw new UncheckedIOException("cannot encode manifest " + key, e);
+  }
+  store.putIfAbsent(key, output.toByteArray());
+  return writer.toManifestFile();
+}
+
+// Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
   private static void commitUpdate(SnapshotUpdate<?> update) {
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
@@ -89,7 +111,9 @@ final class MetadataWriter {
   private Map<String, String> createProperties() {
     Map<String, String> properties = new HashMap<>();
     properties.put(TableExport.VERSION_PROPERTY, Long.toString(prefix.version()));
-    // Stops PURGE and Spark's cleanup procedures from deleting the warehouse's own data files.
+    // A merge would read and copy the shared manifests.
+properties.put(TableProperties.MANIFEST_MERGE_ENABLED, "false");
+// Stops PURGE and Spark's cleanup procedures from deleting the warehouse's own data files.
     properties.put(TableProperties.GC_ENABLED, "false");
     // Bounds need not be tight. In this mode Spark prunes by them, but computes min and max from
     // rows.

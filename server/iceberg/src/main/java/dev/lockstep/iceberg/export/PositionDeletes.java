@@ -1,4 +1,5 @@
 package dev.lockstep.iceberg.export;
+import java.util.function.UnaryOperator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -41,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  * copy it. Blocking and thread-safe.
  */
 record PositionDeletes(
-    ObjectStore store, QueryEngine engine, ExportPrefix prefix, Snapshot snapshot, Table table) {
+    ObjectStore store, QueryEngine engine, UnaryOperator<String> keys, Snapshot snapshot, Table table) {
   /** They share one session, and are fetched together. */
   static final int MAX_FILES_PER_CALL = 8;
 
@@ -49,7 +50,17 @@ record PositionDeletes(
       new Column(1, "pos", ColumnType.of(TypeKind.BIGINT), false);
 
   /** {@code deletes} is null if every row of {@code file} is live. */
-  record ExportedFile(DataFile file, @Nullable DeleteFile deletes) {}
+  record ExportedFile(DataFile file, @Nullable Description deletes) {}
+
+/** A position delete file. The paths are absolute. */
+record Description(String path, long length, long rowCount, String dataPath) {
+  DeleteFile toDeleteFile() {
+    // Equal bounds tell the readers that no other data file needs this one.
+    Map<Integer, ByteBuffer> bounds = Map.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
+    return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned()).ofPositionDeletes().withPath(path).withFormat(FileFormat.PARQUET).withFileSizeInBytes(length)
+        .withMetrics(new Metrics(rowCount, /* columnSizes= */ null, /* valueCounts= */ null, /* nullValueCounts= */ null, /* nanValueCounts= */ null, bounds, bounds)).build();
+  }
+}
 
   /** Returns the files of those {@code entries} that have a live row. */
   List<ExportedFile> exportFiles(List<FileEntry> entries) {
@@ -72,7 +83,7 @@ record PositionDeletes(
     }
   }
 
-  private DeleteFile writeDeleteFile(
+  private Description writeDeleteFile(
       InternalSession session, DataFile file, RoaringBitmap positions) throws IOException {
     String dataPath = store.getLocation().toAbsoluteKey(file.location().objectKey());
     Path input = Files.write(session.createTemporaryPath(), encodePositions(positions));
@@ -87,29 +98,11 @@ record PositionDeletes(
                 SqlLiterals.quote(output.toString()),
                 MetadataColumns.DELETE_FILE_PATH.fieldId(),
                 MetadataColumns.DELETE_FILE_POS.fieldId()));
-    String key = prefix.getKey(UUID.randomUUID() + "-deletes.parquet");
+    String key = keys.apply(UUID.randomUUID() + "-deletes.parquet");
     store.putFileIfAbsent(key, output);
 
-    // Equal bounds tell the readers that no other data file needs this one.
-    Map<Integer, ByteBuffer> bounds =
-        Map.of(
-            MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
-    return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
-        .ofPositionDeletes()
-        .withPath(store.getLocation().toAbsoluteKey(key))
-        .withFormat(FileFormat.PARQUET)
-        .withFileSizeInBytes(Files.size(output))
-        .withMetrics(
-            new Metrics(
-                positions.getLongCardinality(),
-                /* columnSizes= */ null,
-                /* valueCounts= */ null,
-                /* nullValueCounts= */ null,
-                /* nanValueCounts= */ null,
-                bounds,
-                bounds))
-        .build();
-  }
+return new Description(store.getLocation().toAbsoluteKey(key), Files.size(output), positions.getLongCardinality(), dataPath);
+}
 
   private static byte[] encodePositions(RoaringBitmap positions) {
     ParquetEncoder encoder = new ParquetEncoder(List.of(POSITION));

@@ -1,4 +1,6 @@
 package dev.lockstep.iceberg.export;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -38,45 +40,40 @@ import org.slf4j.LoggerFactory;
 public final class TableExporter {
   private static final Logger LOG = LoggerFactory.getLogger(TableExporter.class);
   private static final long MAX_CACHED_CHARACTERS = 16 << 20;
-  private static final int MAX_CONCURRENT_READS = 32;
 
   private final ObjectStore store;
-  private final Materializer materializer;
-  private final FileChecker fileChecker;
-  private final QueryEngine engine;
+  private final FileExporter files;
+  private final SharedChunks chunks;
 
-  /** Also lets concurrent and retried requests wait for one export. Failures are not cached. */
-  private final AsyncCache<ExportPrefix, TableExport> exports =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTERS)
-          .weigher((ExportPrefix _, TableExport export) -> export.metadataJson().length())
-          .buildAsync();
+  /** By metadata key. Also lets concurrent and retried requests wait for one export. Failures are not cached. */
+  private final AsyncCache<String, TableExport> exports =
+      Caffeine.newBuilder().maximumWeight(MAX_CACHED_CHARACTERS).weigher((String _, TableExport export) -> export.metadataJson().length()).buildAsync();
 
   public TableExporter(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
-    this.engine = engine;
     this.store = store;
-    this.materializer = new Materializer(store, engine, maintenance);
-    this.fileChecker = new FileChecker(store);
+    this.files = new FileExporter(store, engine, maintenance);
+    this.chunks = new SharedChunks(store, files);
   }
 
-  /** Returns the export of {@code table}. The caller holds a lease on {@code snapshot}. */
-  public TableExport exportTable(Snapshot snapshot, Table table) {
+  /**
+   * Returns the export of {@code table}. The caller holds a lease on {@code snapshot}.
+   *
+   * @param padsColumns whether the reader needs every column in every file
+   */
+  public TableExport exportTable(Snapshot snapshot, Table table, boolean padsColumns) {
+    ExportPrefix prefix = new ExportPrefix(snapshot.getVersion(), table.getId());
     return Futures.await(
         exports.get(
-            new ExportPrefix(snapshot.getVersion(), table.getId()),
-            (prefix, _) ->
-                CompletableFuture.supplyAsync(
-                    () -> readOrWriteExport(prefix, snapshot, table), Futures.VIRTUAL_THREADS)));
+            prefix.getMetadataKey(store.getLocation() + (padsColumns ? "" : "#unpadded")),
+            (key, _) -> CompletableFuture.supplyAsync(() -> readOrWriteExport(key, () -> writeFiles(prefix, snapshot, table, padsColumns)), Futures.VIRTUAL_THREADS)));
   }
 
-  private TableExport readOrWriteExport(ExportPrefix prefix, Snapshot snapshot, Table table) {
-    String key = prefix.getMetadataKey(store.getLocation().toString());
+  private TableExport readOrWriteExport(String key, Supplier<byte[]> writer) {
     byte[] metadata;
     try {
       metadata = store.getObject(key);
     } catch (ObjectNotFoundException _) {
-
-      metadata = publishMetadata(key, writeFiles(prefix, snapshot, table));
+      metadata = publishMetadata(key, writer.get());
     }
     return new TableExport(store.getLocation().toAbsoluteKey(key), new String(metadata, UTF_8));
   }
@@ -92,66 +89,15 @@ public final class TableExporter {
   }
 
   /** Writes every object except the metadata file, and returns that file's content. */
-  private byte[] writeFiles(ExportPrefix prefix, Snapshot snapshot, Table table) {
+  private byte[] writeFiles(ExportPrefix prefix, Snapshot snapshot, Table table, boolean padsColumns) {
     List<FileEntry> entries = table.listEntries(Filter.all());
-    ExportPlan plan =
-        ExportPlan.create(
-            table.getSchema(), entries, fileChecker.findMisreadEntries(table.getSchema(), entries));
-    List<DataFile> files = new ArrayList<>(plan.referencedFiles());
-    List<DeleteFile> deleteFiles = new ArrayList<>();
-    for (PositionDeletes.ExportedFile changed :
-        Iterables.concat(
-            mapInBatches(
-                Lists.partition(plan.changedFiles(), PositionDeletes.MAX_FILES_PER_CALL),
-                Materializer.MAX_CONCURRENT_REWRITES,
-                new PositionDeletes(store, engine, prefix, snapshot, table)::exportFiles))) {
-      files.add(changed.file());
-      Optional.ofNullable(changed.deletes()).ifPresent(deleteFiles::add);
-    }
-    int referencedCount = files.size();
-    files.addAll(copyImports(snapshot, table, plan.imports()));
-    mapInBatches(
-            plan.rewrites(),
-            Materializer.MAX_CONCURRENT_REWRITES,
-            inputs -> materializer.writeLiveRows(prefix, snapshot, table, inputs))
-        .forEach(file -> file.ifPresent(files::add));
-    byte[] metadata =
-        new MetadataWriter(store, prefix, table.getSchema())
-            .writeManifests(files, deleteFiles)
-            .getBytes(UTF_8);
-    LOG.info(
-        "exported: table_id={} version={} referenced_files={} delete_files={} import_copies={} written_files={}",
-        prefix.tableId(),
-        prefix.version(),
-        referencedCount,
-        deleteFiles.size(),
-        plan.imports().size(),
-        files.size() - referencedCount - plan.imports().size());
+    var request = new FileExporter.Request(snapshot, table, ExportPlan.findUnchangedIds(table.getSchema(), entries), padsColumns);
+    MetadataWriter writer = new MetadataWriter(store, prefix, table.getSchema());
+    SharedChunks.Result shared = chunks.exportChunks(request, entries.stream().filter(entry -> !entry.isDelete() && ExportPlan.getFile(entry).rowCount() > 0).toList(), writer);
+    FileExporter.Result own = files.exportEntries(request, shared.otherEntries(), prefix::getKey);
+    List<PositionDeletes.Description> deletes = Stream.concat(shared.deletes().stream(), own.deletes().stream()).toList();
+    byte[] metadata = writer.writeManifests(own.files(), shared.manifests(), deletes).getBytes(UTF_8);
+    LOG.info("exported: table_id={} version={} shared_manifests={} other_files={} delete_files={}", prefix.tableId(), prefix.version(), shared.manifests().size(), own.files().size(), deletes.size());
     return metadata;
-  }
-
-  private List<DataFile> copyImports(Snapshot snapshot, Table table, List<FileEntry> imports) {
-    List<Optional<DataFile>> storedCopies =
-        mapInBatches(imports, MAX_CONCURRENT_READS, entry -> materializer.findCopy(table, entry));
-    List<DataFile> copies = new ArrayList<>();
-    List<FileEntry> uncopiedImports = new ArrayList<>();
-    Streams.forEachPair(
-        imports.stream(),
-        storedCopies.stream(),
-        (entry, copy) -> copy.ifPresentOrElse(copies::add, () -> uncopiedImports.add(entry)));
-    copies.addAll(
-        mapInBatches(
-            uncopiedImports,
-            Materializer.MAX_CONCURRENT_REWRITES,
-            entry -> materializer.writeCopy(snapshot, table, entry)));
-    return copies;
-  }
-
-  private static <T, R> List<R> mapInBatches(
-      List<T> inputs, int batchSize, Function<T, R> function) {
-    return Lists.partition(inputs, batchSize).stream()
-        .flatMap(
-            batch -> Futures.mapConcurrently(batch, function, Futures.VIRTUAL_THREADS).stream())
-        .toList();
   }
 }

@@ -112,8 +112,7 @@ final class MaterializerTest {
   @CanIgnoreReturnValue
   private static long rewriteTable(Materializer materializer, Snapshot snapshot, Table table) {
     return materializer
-        .writeLiveRows(
-            new ExportPrefix(snapshot.getVersion(), table.getId()),
+        .writeLiveRows( new ExportPrefix(snapshot.getVersion(), table.getId())::getKey,
             snapshot,
             table,
             table.listEntries(Filter.all()))
