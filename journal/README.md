@@ -12,6 +12,9 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [row-changes](row-changes.md): Upserts, overwrites and deletes without reading old rows
 - [deletion-vectors](deletion-vectors.md): Resolving a delete once, without rewriting its files
 - [replaced-keys](replaced-keys.md): Random upserts without comparing all pairs of segments
+- [key-index](key-index.md): Lookups, scans and merges of large tables with random keys
+- [shared-file-indexes](shared-file-indexes.md): Clones and restores as one small commit
+- [work-on-many-files](work-on-many-files.md): Verification, backups, expiry and Iceberg exports at 50,000 files
 - [format-4](format-4.md): The additions of format 4, and the rules for each
 - [latest-by](latest-by.md): Keeping the row with the latest event time
 - [max-future](max-future.md): Wrong clocks in a `LATEST BY` table

@@ -34,7 +34,7 @@ Rules for an addition:
 |---|---|---|
 | Deletion vector of a file, and their summary in the file index | Scan of files | Built: [deletion-vectors](deletion-vectors.md) |
 | Write sequence of an entry | Scan of files | Built, in the same entry |
-| Key index | Scan of files | Planned |
+| Key index | Scan of files | Built as a hint, inside the data file: [key-index](key-index.md) |
 | Files of outliers, and page indexes | Layout of history | Built without a new field: [time-outliers](time-outliers.md), [page-indexes](page-indexes.md) |
 | Partition bounds | Layout of history | Planned |
 | Constant columns, bounds of wide tables | Ingest and the rewrite's data path | Planned |
@@ -42,7 +42,7 @@ Rules for an addition:
 | Shard key of a table | Resident tables | Planned |
 | Row versions, for `REVERT` and branches | Transactions | Planned |
 | Archives of views | Materialized views | Planned |
-| Shared file indexes, for clones and restores | Format and cleanup | Planned |
+| Shared file indexes, for clones and restores | Format and cleanup | Built: [shared-file-indexes](shared-file-indexes.md) |
 | Type tree | Nested types | Planned |
 
 A planned addition has no field or code yet.

@@ -32,7 +32,9 @@ One run each, with changes 1 to 4, on 4 cores of a machine whose load average wa
 - Marking ran only when no merge was due, on the view that a merge resolves the same keys. At 100 million keys a merge was always due, and the first scan of the table took 109 s, probably for the files that were written during the load.
   Marking now takes turns with merging. That was not measured again.
 
-## What stands in the way
+## What stood in the way
+
+[key-index](key-index.md) continues from here.
 
 - **A keyed table has one major step at a time,** because two merges into one level would write overlapping key ranges. Most thread dumps during the large run showed that thread sorting in DuckDB, with one pass over the inputs for each output, or uploading.
   Merges must divide by key range, run on all cores, and let markings run beside them.

@@ -8,10 +8,10 @@
 
 **Cause.** The export referenced a file that lacks the column. For such a file PyIceberg 0.11 evaluates the filter on Python's `None`, which differs from every value.
 
-**Fix.** The export rewrites each file that lacks a column, as it does for a dropped or widened one.
+**Fix.** The export for PyIceberg rewrites each file that lacks a column, as it does for a dropped or widened one.
 
 **Failed attempts.** None. Null counts in the manifest were rejected without a run, since Iceberg does not prune `!=` by them.
 
-**Cost.** After `ADD COLUMN`, each exported version rewrites the older files until compaction has replaced them, also for Spark. For a large table that takes as long as after `DROP COLUMN`. It was not measured.
+**Cost.** At first, every exported version rewrote the older files, for all readers. Now only PyIceberg gets rewrites, and all versions share them: [work-on-many-files](../work-on-many-files.md).
 
-**Tests.** `ExportPlanTest.rewritesFileThatLacksAColumn`, and `test_filters_column_that_a_large_file_lacks` with PyIceberg. `TableExportTest` no longer expects such a file to be referenced.
+**Tests.** `ExportPlanTest.referencesFileThatLacksAColumnUnlessItIsUnusable`, and `test_filters_column_that_a_large_file_lacks` with PyIceberg.

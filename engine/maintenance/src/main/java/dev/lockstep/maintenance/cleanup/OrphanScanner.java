@@ -113,7 +113,7 @@ public final class OrphanScanner {
 
   private Pass createPass() {
     return new Pass(
-        new StoreListing(context.store(), context.scheduler().getRandom()),
+        new StoreListing(context.store(), context.scheduler()),
         new LedgerKeys(context));
   }
 

@@ -1,4 +1,8 @@
 package dev.lockstep.maintenance.compaction;
+import java.util.Iterator;
+import dev.lockstep.common.Futures;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
@@ -12,7 +16,9 @@ import java.util.function.Predicate;
 
 /** Runs a check that reads a file once for each entry in this process. Thread-safe. */
 final class EntryCursor {
-  private final Predicate<FileEntry> isCandidate;
+  private static final int MAX_CONCURRENT_SCREENINGS = 64;
+
+private final Predicate<FileEntry> isCandidate;
 
   /** By table id, the entry id up to which no file needs a rewrite. */
   private final Map<Long, Long> checkedEntryIds = new ConcurrentHashMap<>();
@@ -25,7 +31,10 @@ final class EntryCursor {
   Optional<FileEntry> findFile(
       Table table,
       Predicate<FileEntry> isAvailable,
-      Function<FileEntry, Optional<FileEntry>> check) {
+      Function<FileEntry, Optional<FileEntry>> check) { return findFile(table, isAvailable, _ -> true, check); }
+
+/** Runs {@code check} only if {@code screen} passes, which runs for many files at once. */
+Optional<FileEntry> findFile(Table table, Predicate<FileEntry> isAvailable, Predicate<FileEntry> screen, Function<FileEntry, Optional<FileEntry>> check) {
     long checkedId = checkedEntryIds.getOrDefault(table.getId(), -1L);
     List<FileEntry> candidates =
         table
@@ -37,12 +46,12 @@ final class EntryCursor {
             .sorted(Comparator.comparingLong(FileEntry::id))
             .toList();
     boolean hasSkippedFile = false;
-    for (FileEntry candidate : candidates) {
-      if (!isAvailable.test(candidate)) {
+    Iterator<Boolean> screenings = Iterables.concat(Lists.transform(Lists.partition(candidates, MAX_CONCURRENT_SCREENINGS), batch -> Futures.mapConcurrently(batch, entry -> !isAvailable.test(entry) || screen.test(entry), Futures.VIRTUAL_THREADS))).iterator();
+for (FileEntry candidate : candidates) { boolean needsCheck = screenings.next(); if (!isAvailable.test(candidate)) {
         hasSkippedFile = true;
         continue;
       }
-      Optional<FileEntry> found = check.apply(candidate);
+      Optional<FileEntry> found = needsCheck ? check.apply(candidate) : Optional.empty();
       if (found.isPresent()) {
         return found;
       }

@@ -33,9 +33,7 @@ final class OversizedFiles {
   Optional<FileEntry> findFile(Snapshot snapshot, Table table, Predicate<FileEntry> isAvailable) {
     return cursor.findFile(
         table,
-        isAvailable,
-        entry ->
-            Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
+        isAvailable, this::isOversized, entry -> Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
   }
 
   // Minor compaction rewrites every packed file by itself.
@@ -44,8 +42,8 @@ final class OversizedFiles {
       return false;
     }
     DataFile file = FileWeights.getFile(entry);
-    return !file.location().isPacked()
-        && !file.location().isImported()
+    // Only the encoder that bounds its row groups writes either index.
+return file.pageIndexBytes() == 0 && file.keyIndex() == null && !file.location().isPacked() && !file.location().isImported()
         && (file.decodedBytes() == 0 || file.decodedBytes() > RowGroupLimits.MAX_BYTES);
   }
 

@@ -203,7 +203,7 @@ public final class TableSession implements AutoCloseable {
 
   /** Returns the live rows of the table that equal a row of {@code relation} on {@code columns}. */
   public String bindEqualRows(String relation, List<Column> columns) {
-    Filter filter = ValueFilters.computeFilter(session, relation, columns).filter();
+    Filter filter = ValueFilters.computeScanFilter(session, relation, columns, ValueFilters.computeFilter(session, relation, columns), storedTable);
     return SqlText.renderSemiJoin(session.bindTable(storedTable, filter), relation, columns);
   }
 
@@ -257,8 +257,7 @@ public final class TableSession implements AutoCloseable {
     }
     recordFilter(otherRows);
     pendingLookup = new ValueLookup(table, relation, columns, condition);
-    exposedFilter = filter;
-    return exposeRows(filter);
+    exposedFilter = filter; Filter keys = ValueFilters.computeScanFilter(session, relation, columns, values, storedTable); return exposeRows(Filter.or(List.of(otherRows, Filter.and(List.of(condition, keys)))));
   }
 
   /** Records the read of {@link #exposeEqualRows}. The caller has recorded {@code writtenKeys}. */

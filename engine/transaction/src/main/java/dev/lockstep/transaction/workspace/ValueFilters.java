@@ -1,4 +1,8 @@
 package dev.lockstep.transaction.workspace;
+import dev.lockstep.format.table.EntrySummary;
+import java.util.Optional;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.table.Table;
 
 import static dev.lockstep.transaction.sql.SqlText.joinColumns;
 import static dev.lockstep.transaction.sql.SqlText.listPhysicalNames;
@@ -21,6 +25,10 @@ final class ValueFilters {
   /** The sequencer evaluates a read's filter in its serial section, so more become one range. */
   private static final int MAX_LISTED_VALUE_COUNT = 256;
 
+// Listing a key costs about as much as reading the keys of this many rows.
+private static final int MIN_ROWS_PER_SCANNED_KEY = 256;
+private static final int MAX_SCANNED_KEY_COUNT = 65_536;
+
   /** How results represent infinite dates and timestamps, which is not how files store them. */
   private static final Set<Object> INFINITIES =
       Set.of(
@@ -38,16 +46,8 @@ final class ValueFilters {
 
   /** Returns a filter on {@code columns} that every row of {@code relation} satisfies. */
   static Result computeFilter(InternalSession session, String relation, List<Column> columns) {
-    List<List<@Nullable Object>> rows =
-        session
-            .query(
-                "SELECT DISTINCT %s FROM %s LIMIT %d"
-                    .formatted(listPhysicalNames(columns), relation, MAX_LISTED_VALUE_COUNT + 1))
-            .readAllRows();
-    if (rows.size() <= MAX_LISTED_VALUE_COUNT) {
-      return new Result(
-          Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList()), true);
-    }
+    Optional<Filter> list = listValues(session, relation, columns, MAX_LISTED_VALUE_COUNT);
+if (list.isPresent()) { return new Result(list.get(), true); }
     String extremes =
         joinColumns(
             columns,
@@ -67,7 +67,24 @@ final class ValueFilters {
     return new Result(Filter.and(ranges), false);
   }
 
-  private static Filter createRowFilter(List<Column> columns, List<@Nullable Object> row) {
+  /**
+ * Returns a filter for the scan alone, given {@code values}. It lists many more keys than a read
+ * may record, so that the scan can look them up in the key indexes of {@code table}.
+ */
+static Filter computeScanFilter(InternalSession session, String relation, List<Column> columns, Result values, Table table) {
+  TableSchema schema = table.getSchema();
+  boolean looksUpKeys = !values.isExact() && schema.hasPrimaryKey() && columns.containsAll(schema.getKeyColumns());
+  long rowCount = looksUpKeys ? table.findSummary().map(EntrySummary::rowCount).orElse(0L) : 0;
+  int maxCount = (int) Math.min(MAX_SCANNED_KEY_COUNT, rowCount / MIN_ROWS_PER_SCANNED_KEY);
+  return maxCount <= MAX_LISTED_VALUE_COUNT ? values.filter() : listValues(session, relation, columns, maxCount).orElse(values.filter());
+}
+
+private static Optional<Filter> listValues(InternalSession session, String relation, List<Column> columns, int maxCount) {
+  List<List<@Nullable Object>> rows = session.query("SELECT DISTINCT %s FROM %s LIMIT %d".formatted(listPhysicalNames(columns), relation, maxCount + 1)).readAllRows();
+  return rows.size() > maxCount ? Optional.empty() : Optional.of(Filter.or(rows.stream().map(row -> createRowFilter(columns, row)).toList()));
+}
+
+private static Filter createRowFilter(List<Column> columns, List<@Nullable Object> row) {
     return Filter.and(
         IntStream.range(0, columns.size())
             .mapToObj(i -> createRange(columns.get(i), row.get(i), row.get(i)))

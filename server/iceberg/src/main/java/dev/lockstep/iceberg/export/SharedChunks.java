@@ -1,4 +1,5 @@
 package dev.lockstep.iceberg.export;
+import org.apache.iceberg.GenericManifestFile;
 import java.util.UUID;
 import dev.lockstep.server.json.Json;
 import java.util.Base64;
@@ -127,7 +128,7 @@ final class SharedChunks {
     store.putIfAbsent(chunk.getEntryIdsKey(), ExportChunk.encodeEntryIds(Lists.transform(run.entries, FileEntry::id)));
     FileExporter.Result result = files.exportEntries(request, run.entries, chunk::getKey);
     try {
-      byte[] manifest = result.files().isEmpty() ? new byte[0] : ManifestFiles.encode(writer.writeSharedManifest(chunk.getKey(UUID.randomUUID() + ".avro"), result.files()));
+      byte[] manifest = result.files().isEmpty() ? new byte[0] : encodeManifest(writer.writeSharedManifest(chunk.getKey(UUID.randomUUID() + ".avro"), result.files()));
       Description description = new Description(Base64.getEncoder().encodeToString(manifest), result.deletes());
       store.putIfAbsent(chunk.getKey(DESCRIPTION_NAME), Json.MAPPER.writeValueAsBytes(description));
       descriptions.put(chunk, description);
@@ -139,9 +140,14 @@ final class SharedChunks {
     }
   }
 
-  private static ManifestFile decodeManifest(String encoded) {
+  /** The encoding needs a snapshot id, but an append takes only a manifest without one. */
+private static byte[] encodeManifest(ManifestFile manifest) throws IOException {
+  return ManifestFiles.encode(GenericManifestFile.copyOf(manifest).withSnapshotId(0L).build());
+}
+
+private static ManifestFile decodeManifest(String encoded) {
     try {
-      return ManifestFiles.decode(Base64.getDecoder().decode(encoded));
+      return GenericManifestFile.copyOf(ManifestFiles.decode(Base64.getDecoder().decode(encoded))).withSnapshotId(null).build();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot decode a shared manifest", e);
     }
