@@ -43,9 +43,12 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     delegate.putFileIfAbsent(key, file);
   }
 
-  @Override public boolean tryCopyObject(String sourceKey, String key) { return delegate.tryCopyObject(sourceKey, key); }
+  @Override
+  public boolean tryCopyObject(String sourceKey, String key) {
+    return delegate.tryCopyObject(sourceKey, key);
+  }
 
-@Override
+  @Override
   public byte[] getObject(String key) {
     return delegate.getObject(key);
   }

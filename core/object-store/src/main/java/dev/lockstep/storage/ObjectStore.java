@@ -37,17 +37,17 @@ public interface ObjectStore extends AutoCloseable {
   void putFileIfAbsent(String key, Path file);
 
   /**
- * Has the server create {@code key} as a copy of the absolute {@code sourceKey}, which must be an
- * object of the same server.
- *
- * @return false if the server refuses, as for an existing {@code key}, a missing or very large
- *     source, or a lack of rights. The copy may then exist or not.
- */
-default boolean tryCopyObject(String sourceKey, String key) {
-  return false;
-}
+   * Has the server create {@code key} as a copy of the absolute {@code sourceKey}, which must be an
+   * object of the same server.
+   *
+   * @return false if the server refuses, as for an existing {@code key}, a missing or very large
+   *     source, or a lack of rights. The copy may then exist or not.
+   */
+  default boolean tryCopyObject(String sourceKey, String key) {
+    return false;
+  }
 
-byte[] getObject(String key);
+  byte[] getObject(String key);
 
   /**
    * Returns exactly {@code length} bytes. A range that ends after the object does is an error with

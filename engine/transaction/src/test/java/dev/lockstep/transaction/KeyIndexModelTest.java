@@ -1,28 +1,30 @@
 package dev.lockstep.transaction;
-import dev.lockstep.query.QueryEngine;
-import dev.lockstep.query.AccessPolicy;
-import dev.lockstep.query.engine.DuckDbQueryEngine;
-import dev.lockstep.query.QueryContext;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.function.LongFunction;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import dev.lockstep.format.schema.TableName;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.query.AccessPolicy;
+import dev.lockstep.query.QueryContext;
+import dev.lockstep.query.QueryEngine;
+import dev.lockstep.query.engine.DuckDbQueryEngine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Applies random histories to a table whose files are large enough for key indexes, and to a map, and
- * compares lookups in every kind of version.
+ * Applies random histories to a table whose files are large enough for key indexes, and to a map,
+ * and compares lookups in every kind of version.
  */
 final class KeyIndexModelTest {
   private static final int STEP_COUNT = Integer.getInteger("keys.stepCount", 18);
@@ -47,7 +49,7 @@ final class KeyIndexModelTest {
   private final List<Version> versions = new ArrayList<>();
   private boolean hasLatestBy;
   private int nameCount;
-private long coldLookupCount;
+  private long coldLookupCount;
 
   KeyIndexModelTest(@TempDir Path directory) {
     warehouse = new TestWarehouse(directory);
@@ -65,7 +67,8 @@ private long coldLookupCount;
     hasLatestBy = isConditional;
     warehouse.execute(
         "CREATE SCHEMA d",
-        "CREATE TABLE d.sessions (id BIGINT PRIMARY KEY, tenant INT, t INT NOT NULL, payload BIGINT) CLUSTER BY (tenant) %s".formatted(hasLatestBy ? "LATEST BY (t)" : ""),
+        "CREATE TABLE d.sessions (id BIGINT PRIMARY KEY, tenant INT, t INT NOT NULL, payload BIGINT) CLUSTER BY (tenant) %s"
+            .formatted(hasLatestBy ? "LATEST BY (t)" : ""),
         "CREATE MATERIALIZED VIEW d.totals AS SELECT tenant, count(*) AS n FROM d.sessions GROUP BY tenant",
         "CREATE POLICY own ON d.sessions USING (tenant = lockstep_claim('tenant'))");
     writeRange("OR REPLACE", 0, LOADED_KEY_COUNT, 5, "");
@@ -76,34 +79,50 @@ private long coldLookupCount;
       checkLookups("d.sessions", changes);
     }
     assertThat(warehouse.query("SELECT sum(n) FROM d.totals"))
-        .containsExactly(Long.toString(LongStream.range(0, 2L * LOADED_KEY_COUNT).filter(index -> findTime(changes, index) >= 0).count()));
+        .containsExactly(
+            Long.toString(
+                LongStream.range(0, 2L * LOADED_KEY_COUNT)
+                    .filter(index -> findTime(changes, index) >= 0)
+                    .count()));
     assertThat(coldLookupCount).isGreaterThan(STEP_COUNT / 3);
   }
 
   private void runStep() {
-    long first = random.nextBoolean() ? random.nextInt(2_000) : LOADED_KEY_COUNT - 1_000L + random.nextInt(2_000);
+    long first =
+        random.nextBoolean()
+            ? random.nextInt(2_000)
+            : LOADED_KEY_COUNT - 1_000L + random.nextInt(2_000);
     int count = 1 + random.nextInt(random.nextBoolean() ? 20 : 800);
     int time = random.nextInt(10);
     Version old = versions.get(random.nextInt(versions.size()));
     switch (random.nextInt(10)) {
       case 0, 1 -> compactTable();
-      case 2 -> warehouse.execute("ALTER TABLE d.sessions ADD COLUMN extra_%d INT".formatted(nameCount++));
+      case 2 ->
+          warehouse.execute(
+              "ALTER TABLE d.sessions ADD COLUMN extra_%d INT".formatted(nameCount++));
       case 3 -> {
         String name = "d.clone_" + nameCount++;
-        warehouse.execute("CREATE TABLE %s CLONE d.sessions AT VERSION %d".formatted(name, old.number));
+        warehouse.execute(
+            "CREATE TABLE %s CLONE d.sessions AT VERSION %d".formatted(name, old.number));
         checkLookups(name, old.timesByIndex);
       }
       case 4 -> {
-        warehouse.execute("DELETE FROM d.sessions WHERE id IN (%s)".formatted(listKeys(LongStream.range(first, first + count))));
+        warehouse.execute(
+            "DELETE FROM d.sessions WHERE id IN (%s)"
+                .formatted(listKeys(LongStream.range(first, first + count))));
         LongStream.range(first, first + count).forEach(index -> changes.put(index, -1));
       }
       case 5, 6 -> {
         writeRange("", first, count, time, "ON CONFLICT DO NOTHING");
-        LongStream.range(first, first + count).filter(index -> findTime(changes, index) < 0).forEach(index -> changes.put(index, time));
+        LongStream.range(first, first + count)
+            .filter(index -> findTime(changes, index) < 0)
+            .forEach(index -> changes.put(index, time));
       }
       default -> {
         writeRange("OR REPLACE", first, count, time, "");
-        LongStream.range(first, first + count).filter(index -> !hasLatestBy || findTime(changes, index) <= time).forEach(index -> changes.put(index, time));
+        LongStream.range(first, first + count)
+            .filter(index -> !hasLatestBy || findTime(changes, index) <= time)
+            .forEach(index -> changes.put(index, time));
       }
     }
   }
@@ -127,26 +146,50 @@ private long coldLookupCount;
   }
 
   private static String listKeys(LongStream indexes) {
-    return indexes.mapToObj(index -> Long.toString(computeKey(index))).collect(Collectors.joining(", "));
+    return indexes
+        .mapToObj(index -> Long.toString(computeKey(index)))
+        .collect(Collectors.joining(", "));
   }
 
   private void checkLookups(String table, Map<Long, Integer> timesByIndex) {
-    long[] indexes = random.longs(40, 0, 5_000).map(index -> index < 2_500 ? index : LOADED_KEY_COUNT - 3_500 + index).distinct().toArray();
-    String sql = "SELECT id || ':' || t FROM %s WHERE id IN (%s)".formatted(table, listKeys(LongStream.of(indexes)));
-    LongFunction<String> formatter = index -> computeKey(index) + ":" + findTime(timesByIndex, index);
-    long[] liveIndexes = LongStream.of(indexes).filter(index -> findTime(timesByIndex, index) >= 0).toArray();
+    long[] indexes =
+        random
+            .longs(40, 0, 5_000)
+            .map(index -> index < 2_500 ? index : LOADED_KEY_COUNT - 3_500 + index)
+            .distinct()
+            .toArray();
+    String sql =
+        "SELECT id || ':' || t FROM %s WHERE id IN (%s)"
+            .formatted(table, listKeys(LongStream.of(indexes)));
+    LongFunction<String> formatter =
+        index -> computeKey(index) + ":" + findTime(timesByIndex, index);
+    long[] liveIndexes =
+        LongStream.of(indexes).filter(index -> findTime(timesByIndex, index) >= 0).toArray();
 
-    assertThat(warehouse.query(sql)).containsExactlyInAnyOrderElementsOf(LongStream.of(liveIndexes).mapToObj(formatter).toList());
+    assertThat(warehouse.query(sql))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.of(liveIndexes).mapToObj(formatter).toList());
     // An engine that has decoded the keys needs no index.
-try (QueryEngine engine = new DuckDbQueryEngine(warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
-  QueryContext context = QueryContext.of(warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
-  assertThat(engine.execute(context, sql, List.of()).readAllRows()).map(List::getFirst)
-     .containsExactlyInAnyOrderElementsOf(LongStream.of(liveIndexes).mapToObj(formatter).toList());
-  coldLookupCount += engine.getMetrics().keyIndexLookupCount();
-}
-if (table.equals(TABLE.toString())) {
-      assertThat(warehouse.queryAsTenant(Map.of("tenant", "1"), sql).readAllRows()).map(List::getFirst)
-          .containsExactlyInAnyOrderElementsOf(LongStream.of(liveIndexes).filter(index -> index % 8 == 1).mapToObj(formatter).toList());
+    try (QueryEngine engine =
+        new DuckDbQueryEngine(
+            warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
+      QueryContext context =
+          QueryContext.of(
+              warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
+      assertThat(engine.execute(context, sql, List.of()).readAllRows())
+          .map(List::getFirst)
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.of(liveIndexes).mapToObj(formatter).toList());
+      coldLookupCount += engine.getMetrics().keyIndexLookupCount();
+    }
+    if (table.equals(TABLE.toString())) {
+      assertThat(warehouse.queryAsTenant(Map.of("tenant", "1"), sql).readAllRows())
+          .map(List::getFirst)
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.of(liveIndexes)
+                  .filter(index -> index % 8 == 1)
+                  .mapToObj(formatter)
+                  .toList());
     }
   }
 }

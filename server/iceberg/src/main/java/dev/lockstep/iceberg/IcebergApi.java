@@ -44,9 +44,9 @@ public final class IcebergApi {
   private static final String TABLE = TABLES + "/{table}";
 
   /** Tells the signer which of the two exports of a version the reader has. */
-private static final String PADDED_PARAMETER = "padded";
+  private static final String PADDED_PARAMETER = "padded";
 
-@FunctionalInterface
+  @FunctionalInterface
   private interface SnapshotHandler {
     void handleRequest(Exchange exchange, Snapshot snapshot) throws IOException;
   }
@@ -211,8 +211,9 @@ private static final String PADDED_PARAMETER = "padded";
   private void loadTable(Exchange exchange, Snapshot snapshot) throws IOException {
     Table table = getRequestedTable(exchange, snapshot);
     // PyIceberg takes `column != value` for true in every row of a file without the column.
-boolean padsColumns = exchange.findHeader("User-Agent").filter(agent -> agent.contains("PyIceberg")).isPresent();
-TableExport export = exporter.exportTable(snapshot, table, padsColumns);
+    boolean padsColumns =
+        exchange.findHeader("User-Agent").filter(agent -> agent.contains("PyIceberg")).isPresent();
+    TableExport export = exporter.exportTable(snapshot, table, padsColumns);
     Escaper escaper = UrlEscapers.urlPathSegmentEscaper();
     // The path has the export's version, which the prefix of a live warehouse lacks.
     String signerPath =
@@ -220,7 +221,8 @@ TableExport export = exporter.exportTable(snapshot, table, padsColumns);
             .formatted(
                 snapshot.getVersion(),
                 escaper.escape(table.getName().dataset()),
-                escaper.escape(table.getName().name()), padsColumns ? "?" + PADDED_PARAMETER + "=true" : "");
+                escaper.escape(table.getName().name()),
+                padsColumns ? "?" + PADDED_PARAMETER + "=true" : "");
     exchange.sendJson(
         Json.createObject()
             .putPOJO(
@@ -236,7 +238,9 @@ TableExport export = exporter.exportTable(snapshot, table, padsColumns);
     StoreRequest.checkAllowed(
         exportedFiles.containsKey(
             new ExportPrefix(snapshot.getVersion(), table.getId()),
-            () -> exporter.exportTable(snapshot, table, exchange.findQueryParameter(PADDED_PARAMETER).isPresent()),
+            () ->
+                exporter.exportTable(
+                    snapshot, table, exchange.findQueryParameter(PADDED_PARAMETER).isPresent()),
             request.getKey()),
         "it does not read a file of the export of %s at version=%d"
             .formatted(table.getName(), snapshot.getVersion()));

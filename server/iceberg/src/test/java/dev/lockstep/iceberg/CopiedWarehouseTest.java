@@ -40,7 +40,8 @@ class CopiedWarehouseTest {
       Snapshot snapshot = lease.getSnapshot();
       return new TableExporter(
               store, warehouse.getServices().engine(), warehouse.getServices().maintenance())
-          .exportTable(snapshot, snapshot.getTable(new TableName("d", "t")), /* padsColumns= */ false)
+          .exportTable(
+              snapshot, snapshot.getTable(new TableName("d", "t")), /* padsColumns= */ false)
           .metadataJson();
     }
   }

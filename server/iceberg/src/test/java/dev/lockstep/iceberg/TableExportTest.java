@@ -1,5 +1,4 @@
 package dev.lockstep.iceberg;
-import org.apache.iceberg.ManifestFile;
 
 import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.greaterThan;
@@ -33,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -267,51 +267,67 @@ final class TableExportTest {
   }
 
   @Test
-void sharesManifestsAndRewritesOfManyFilesBetweenVersionsAndNodes() throws Exception {
-  String name = createTable("id BIGINT");
-  byte[] content = warehouse.store.getObject(importQuery(name, "(FROM range(3) t(id))", ""));
-  String prefix = TestWarehouse.IMPORT_PREFIX + "many/";
-  for (int index = 0; index < 1_999; index++) {
-    warehouse.store.overwriteObject(prefix + index + ".parquet", content);
+  void sharesManifestsAndRewritesOfManyFilesBetweenVersionsAndNodes() throws Exception {
+    String name = createTable("id BIGINT");
+    byte[] content = warehouse.store.getObject(importQuery(name, "(FROM range(3) t(id))", ""));
+    String prefix = TestWarehouse.IMPORT_PREFIX + "many/";
+    for (int index = 0; index < 1_999; index++) {
+      warehouse.store.overwriteObject(prefix + index + ".parquet", content);
+    }
+    warehouse.importFile(name, prefix);
+    Table first = loadTable(name);
+    assertThat(queryFiles(first, "SELECT count(*) FROM %s")).containsExactly("6000");
+
+    warehouse.commitSql("INSERT INTO %s VALUES (10)".formatted(name));
+    Table second =
+        warehouse
+            .openCatalog(1, "latest", TestWarehouse.ADMIN_TOKEN)
+            .loadTable(TableIdentifier.parse(name));
+    assertThat(queryFiles(second, "SELECT count(*) FROM %s")).containsExactly("6001");
+    assertThat(listSharedManifests(second))
+        .isNotEmpty()
+        .hasSameElementsAs(listSharedManifests(first));
+    assertThat(planFiles(second, Expressions.alwaysTrue())).hasSizeLessThan(50);
+
+    warehouse.commitSql(
+        "INSERT INTO %s SELECT 100 + hash(i) %% 100000000000 FROM range(400000) t(i)"
+            .formatted(name),
+        "INSERT INTO %s SELECT 99".formatted(name));
+    warehouse.commitSql(
+        "DELETE FROM %s WHERE id = (100 + hash(7::BIGINT) %% 100000000000)::BIGINT"
+            .formatted(name));
+    Table third = loadTable(name);
+    assertThat(third.snapshots()).hasSize(1);
+    assertThat(third.currentSnapshot().deleteManifests(third.io())).isNotEmpty();
+    assertThat(listSharedManifests(third)).containsAll(listSharedManifests(first));
+    assertThat(queryFiles(third, "SELECT count(*) FROM %s")).containsExactly("406001");
+
+    warehouse.commitSql("DELETE FROM %s WHERE id = 1".formatted(name));
+    assertThat(queryFiles(loadTable(name), "SELECT count(*) FROM %s")).containsExactly("404001");
   }
-  warehouse.importFile(name, prefix);
-  Table first = loadTable(name);
-  assertThat(queryFiles(first, "SELECT count(*) FROM %s")).containsExactly("6000");
 
-  warehouse.commitSql("INSERT INTO %s VALUES (10)".formatted(name));
-  Table second = warehouse.openCatalog(1, "latest", TestWarehouse.ADMIN_TOKEN).loadTable(TableIdentifier.parse(name));
-  assertThat(queryFiles(second, "SELECT count(*) FROM %s")).containsExactly("6001");
-  assertThat(listSharedManifests(second)).isNotEmpty().hasSameElementsAs(listSharedManifests(first));
-  assertThat(planFiles(second, Expressions.alwaysTrue())).hasSizeLessThan(50);
+  private static List<String> listSharedManifests(Table table) {
+    return table.currentSnapshot().dataManifests(table.io()).stream()
+        .map(ManifestFile::path)
+        .filter(path -> path.contains(ImportCopy.ROOT))
+        .toList();
+  }
 
-  warehouse.commitSql(
-      "INSERT INTO %s SELECT 100 + hash(i) %% 100000000000 FROM range(400000) t(i)".formatted(name),
-      "INSERT INTO %s SELECT 99".formatted(name));
-  warehouse.commitSql("DELETE FROM %s WHERE id = (100 + hash(7::BIGINT) %% 100000000000)::BIGINT".formatted(name));
-  Table third = loadTable(name);
-  assertThat(third.snapshots()).hasSize(1);
-  assertThat(third.currentSnapshot().deleteManifests(third.io())).isNotEmpty();
-  assertThat(listSharedManifests(third)).containsAll(listSharedManifests(first));
-  assertThat(queryFiles(third, "SELECT count(*) FROM %s")).containsExactly("406001");
+  @Test
+  void referencesAFileThatLacksAnAddedColumn() throws Exception {
+    String name = createTable("id BIGINT, note VARCHAR");
+    warehouse.commitSql(
+        "INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(%d) t(i)"
+            .formatted(name, STANDALONE_ROW_COUNT));
+    warehouse.commitSql("ALTER TABLE %s ADD COLUMN status VARCHAR".formatted(name));
 
-  warehouse.commitSql("DELETE FROM %s WHERE id = 1".formatted(name));
-  assertThat(queryFiles(loadTable(name), "SELECT count(*) FROM %s")).containsExactly("404001");
-}
+    assertThat(planFiles(loadTable(name), Expressions.alwaysTrue()))
+        .singleElement()
+        .asString()
+        .contains(StagingPrefix.ROOT);
+  }
 
-private static List<String> listSharedManifests(Table table) {
-  return table.currentSnapshot().dataManifests(table.io()).stream().map(ManifestFile::path).filter(path -> path.contains(ImportCopy.ROOT)).toList();
-}
-
-@Test
-void referencesAFileThatLacksAnAddedColumn() throws Exception {
-  String name = createTable("id BIGINT, note VARCHAR");
-  warehouse.commitSql("INSERT INTO %s SELECT i, md5(i::VARCHAR) FROM range(%d) t(i)".formatted(name, STANDALONE_ROW_COUNT));
-  warehouse.commitSql("ALTER TABLE %s ADD COLUMN status VARCHAR".formatted(name));
-
-  assertThat(planFiles(loadTable(name), Expressions.alwaysTrue())).singleElement().asString().contains(StagingPrefix.ROOT);
-}
-
-@Test
+  @Test
   void sharesCopyOfImportedFileBetweenVersionsAndNodes() throws Exception {
     String name = createTable("id BIGINT");
     String uri = importQuery(name, "(FROM range(3) t(id))", "");

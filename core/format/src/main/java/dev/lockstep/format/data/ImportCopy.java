@@ -7,8 +7,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names the rewrite of a file that Iceberg readers cannot use in place, such as an imported one. It is shared by the exports of all
- * versions in which the table has that file entry and schema.
+ * Names the rewrite of a file that Iceberg readers cannot use in place, such as an imported one. It
+ * is shared by the exports of all versions in which the table has that file entry and schema.
  */
 public record ImportCopy(long tableId, int schemaId, long entryId) {
   /** The directory of all copies. */

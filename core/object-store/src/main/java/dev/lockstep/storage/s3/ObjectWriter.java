@@ -113,26 +113,43 @@ final class ObjectWriter {
   }
 
   boolean tryCopyObject(String sourceKey, String key) {
-  Address source = location.resolveKey(sourceKey);
-  Address address = location.resolveOwnedKey(key);
-  return runner.runRequest("COPY " + key, address, client -> {
-    try {
-      var result = client.copyObject(request -> request.sourceBucket(source.bucket()).sourceKey(source.key())
-          .destinationBucket(address.bucket()).destinationKey(address.key()).ifNoneMatch("*").serverSideEncryption(encryption).ssekmsKeyId(kmsKeyId)
-          .overrideConfiguration(override -> override.apiCallAttemptTimeout(getUploadTimeout(MIN_PART_BYTES)))).copyObjectResult();
-      // S3 sends the status before it copies, so only the body proves success.
-      S3Errors.requireField("ETag", result == null ? null : result.eTag());
-      return true;
-    } catch (S3Exception e) {
-      if (S3Errors.isTransient(e)) {
-        throw e;
-      }
-      return false;
-    }
-  });
-}
+    Address source = location.resolveKey(sourceKey);
+    Address address = location.resolveOwnedKey(key);
+    return runner.runRequest(
+        "COPY " + key,
+        address,
+        client -> {
+          try {
+            var result =
+                client
+                    .copyObject(
+                        request ->
+                            request
+                                .sourceBucket(source.bucket())
+                                .sourceKey(source.key())
+                                .destinationBucket(address.bucket())
+                                .destinationKey(address.key())
+                                .ifNoneMatch("*")
+                                .serverSideEncryption(encryption)
+                                .ssekmsKeyId(kmsKeyId)
+                                .overrideConfiguration(
+                                    override ->
+                                        override.apiCallAttemptTimeout(
+                                            getUploadTimeout(MIN_PART_BYTES))))
+                    .copyObjectResult();
+            // S3 sends the status before it copies, so only the body proves success.
+            S3Errors.requireField("ETag", result == null ? null : result.eTag());
+            return true;
+          } catch (S3Exception e) {
+            if (S3Errors.isTransient(e)) {
+              throw e;
+            }
+            return false;
+          }
+        });
+  }
 
-/** Each attempt has its own key, so that no retry stores the probe at a second endpoint. */
+  /** Each attempt has its own key, so that no retry stores the probe at a second endpoint. */
   EndpointVerifier.Probe putProbe() {
     ByteSource content = ByteSource.wrap(new byte[1]);
     return runner.runRequest(

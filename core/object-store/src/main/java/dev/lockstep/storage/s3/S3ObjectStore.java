@@ -139,9 +139,12 @@ public final class S3ObjectStore implements ObjectStore {
     writer.putFileIfAbsent(key, file);
   }
 
-  @Override public boolean tryCopyObject(String sourceKey, String key) { return writer.tryCopyObject(sourceKey, key); }
+  @Override
+  public boolean tryCopyObject(String sourceKey, String key) {
+    return writer.tryCopyObject(sourceKey, key);
+  }
 
-@Override
+  @Override
   public byte[] getObject(String key) {
     return reader.getObject(key);
   }

@@ -15,7 +15,9 @@ import java.util.function.Function;
  * @param sharesServer whether the locations are on the warehouse's server, which can then copy
  */
 public record BackupLocations(
-    List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory, boolean sharesServer) {
+    List<StoreLocation> prefixes,
+    Function<StoreLocation, ObjectStore> storeFactory,
+    boolean sharesServer) {
   public static final BackupLocations NONE =
       new BackupLocations(
           List.of(),
@@ -27,9 +29,12 @@ public record BackupLocations(
     prefixes = List.copyOf(prefixes);
   }
 
-  public BackupLocations(List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory) { this(prefixes, storeFactory, /* sharesServer= */ false); }
+  public BackupLocations(
+      List<StoreLocation> prefixes, Function<StoreLocation, ObjectStore> storeFactory) {
+    this(prefixes, storeFactory, /* sharesServer= */ false);
+  }
 
-StoreLocation parseAllowedLocation(String uri, StoreLocation warehouse) {
+  StoreLocation parseAllowedLocation(String uri, StoreLocation warehouse) {
     StoreLocation location = StoreLocation.parse(uri);
     if (prefixes.stream().noneMatch(prefix -> prefix.containsKey(location.toString()))) {
       throw new LockstepException(

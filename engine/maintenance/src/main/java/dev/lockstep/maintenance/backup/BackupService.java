@@ -68,7 +68,9 @@ public final class BackupService {
 
   public BackupProgress createBackup(String uri, Consumer<BackupProgress> progressListener) {
     try (BackupRepository repository = openRepository(uri)) {
-      return new BackupWriter(context, repository, bindRepository(repository), locations.sharesServer()).writeBackup(
+      return new BackupWriter(
+              context, repository, bindRepository(repository), locations.sharesServer())
+          .writeBackup(
               accessReader.get(), nodeAddressReader.get(), scratchDirectory, progressListener);
     }
   }

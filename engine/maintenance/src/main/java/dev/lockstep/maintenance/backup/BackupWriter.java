@@ -56,10 +56,16 @@ final class BackupWriter {
   /** The newest backup, whose imported files are not copied again. Its id is 0 if there is none. */
   private final @Nullable IndexedBackup base;
 
-  private final long baseId; private final boolean sharesServer;
+  private final long baseId;
+  private final boolean sharesServer;
 
   BackupWriter(
-      MaintenanceContext context, BackupRepository repository, List<IndexedBackup> backups, boolean sharesServer) { this.sharesServer = sharesServer; this.context = context;
+      MaintenanceContext context,
+      BackupRepository repository,
+      List<IndexedBackup> backups,
+      boolean sharesServer) {
+    this.sharesServer = sharesServer;
+    this.context = context;
     this.repository = repository;
     this.base = backups.isEmpty() ? null : backups.getLast();
     this.baseId = base == null ? 0 : base.getId();
@@ -90,8 +96,9 @@ final class BackupWriter {
           .readPeriod()
           .ifPresent(period -> manifest.setRetentionMillis(period.toMillis()));
       new LocationClaims(context, repository).renewClaim();
-      copier.setCopiesOnServer(sharesServer); replaceDamagedObjects(copier);
-// The location may have lost any object, so an earlier backup of it proves nothing.
+      copier.setCopiesOnServer(sharesServer);
+      replaceDamagedObjects(copier);
+      // The location may have lost any object, so an earlier backup of it proves nothing.
       backup.visitKeys(
           new NodeFetcher(context.createRangeReader()),
           keys -> copier.copyMissingObjects(context.store(), repository.getObjects(), keys));

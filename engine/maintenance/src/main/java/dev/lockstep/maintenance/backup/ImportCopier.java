@@ -1,5 +1,4 @@
 package dev.lockstep.maintenance.backup;
-import dev.lockstep.storage.ObjectSuffix;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.verification.FileVerifier;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.storage.ObjectSuffix;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -138,14 +138,14 @@ final class ImportCopier {
   /** Leaves an intact copy alone: an interrupted or concurrent backup may have stored it. */
   private void ensureIntactCopy(FileLocation file, String sourceKey, String key) {
     if (target.findSize(key).isEmpty()) {
-if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) {
-  ObjectSuffix content = source.getSuffix(sourceKey, (int) file.length());
-  FileVerifier.verifyImportedContent(file, content);
-  target.putIfAbsent(key, content.bytes());
-  copier.recordCopy(file.length());
-  return;
-}
-copier.copyObject(source, sourceKey, target, key);
+      if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) {
+        ObjectSuffix content = source.getSuffix(sourceKey, (int) file.length());
+        FileVerifier.verifyImportedContent(file, content);
+        target.putIfAbsent(key, content.bytes());
+        copier.recordCopy(file.length());
+        return;
+      }
+      copier.copyObject(source, sourceKey, target, key);
     } else if (findDamage(file, key).isPresent()) {
       copier.replaceObject(source, sourceKey, target, key);
     } else {
@@ -162,8 +162,12 @@ copier.copyObject(source, sourceKey, target, key);
   private Optional<LockstepException> findDamage(FileLocation file, String key) {
     try {
       Runnable check = () -> FileVerifier.verifyImported(target, file, key);
-if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) { check.run(); } else { copier.runLargeTransfer(check); }
-return Optional.empty();
+      if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) {
+        check.run();
+      } else {
+        copier.runLargeTransfer(check);
+      }
+      return Optional.empty();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
         throw e;

@@ -1,7 +1,6 @@
 package dev.lockstep.maintenance.backup;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.lockstep.storage.ObjectNotFoundException;
 
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
 import java.io.Closeable;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -21,15 +21,15 @@ import java.util.stream.Gatherers;
 /** Copies objects between stores with bounded concurrency, and reports its progress. */
 final class ObjectCopier {
   /** A copy on the server, or of a small object, mostly waits for round trips. */
-static final int MAX_CONCURRENT_COPIES = 128;
+  static final int MAX_CONCURRENT_COPIES = 128;
 
-/** Of the objects above {@link #MAX_SMALL_BYTES} that pass through this node. */
-private static final int MAX_CONCURRENT_TRANSFERS = 16;
+  /** Of the objects above {@link #MAX_SMALL_BYTES} that pass through this node. */
+  private static final int MAX_CONCURRENT_TRANSFERS = 16;
 
-static final int MAX_SMALL_BYTES = 256 << 10;
+  static final int MAX_SMALL_BYTES = 256 << 10;
 
-/** A store that refuses this many copies in a row is not asked again. */
-private static final int MAX_REFUSAL_COUNT = 2 * MAX_CONCURRENT_COPIES;
+  /** A store that refuses this many copies in a row is not asked again. */
+  private static final int MAX_REFUSAL_COUNT = 2 * MAX_CONCURRENT_COPIES;
 
   /** {@code mapConcurrent} completes in order, so a small window would idle behind a slow copy. */
   private static final int MAX_PENDING_COPIES = 1_024;
@@ -41,7 +41,11 @@ private static final int MAX_REFUSAL_COUNT = 2 * MAX_CONCURRENT_COPIES;
   private final Path scratchDirectory;
   private final Consumer<BackupProgress> progressListener;
   private final LongAdder objectCount = new LongAdder();
-  private final LongAdder byteCount = new LongAdder(); private final Semaphore transferPermits = new Semaphore(MAX_CONCURRENT_TRANSFERS, /* fair= */ true); private final AtomicInteger refusalCount = new AtomicInteger(); private volatile boolean copiesOnServer;
+  private final LongAdder byteCount = new LongAdder();
+  private final Semaphore transferPermits =
+      new Semaphore(MAX_CONCURRENT_TRANSFERS, /* fair= */ true);
+  private final AtomicInteger refusalCount = new AtomicInteger();
+  private volatile boolean copiesOnServer;
 
   ObjectCopier(long version, Path scratchDirectory, Consumer<BackupProgress> progressListener) {
     this.version = version;
@@ -50,12 +54,16 @@ private static final int MAX_REFUSAL_COUNT = 2 * MAX_CONCURRENT_COPIES;
   }
 
   /** Sets whether {@link #copyMissingObjects} has both its stores on one server. */
-void setCopiesOnServer(boolean isEnabled) { copiesOnServer = isEnabled; }
+  void setCopiesOnServer(boolean isEnabled) {
+    copiesOnServer = isEnabled;
+  }
 
-/** Runs {@code task}, which holds several MiB of memory or a scratch file, among few others. */
-void runLargeTransfer(Runnable task) { runWithPermit(transferPermits, task); }
+  /** Runs {@code task}, which holds several MiB of memory or a scratch file, among few others. */
+  void runLargeTransfer(Runnable task) {
+    runWithPermit(transferPermits, task);
+  }
 
-/** Applies {@code task} concurrently. The listener runs on the caller's thread. */
+  /** Applies {@code task} concurrently. The listener runs on the caller's thread. */
   <T> void runAll(Collection<T> inputs, Consumer<T> task) {
     runConcurrently(inputs, task, () -> progressListener.accept(getProgress()));
   }
@@ -90,23 +98,33 @@ void runLargeTransfer(Runnable task) { runWithPermit(transferPermits, task); }
 
   /** Copies those of {@code keys} that {@code target} lacks. An interrupted run leaves no part. */
   void copyMissingObjects(ObjectStore source, ObjectStore target, Collection<String> keys) {
-    runAll(MissingKeys.findMissingKeys(target, keys), key -> { if (!tryCopyOnServer(source, target, key)) { copyObject(source, key, target, key); } }); }
-
-private boolean tryCopyOnServer(ObjectStore source, ObjectStore target, String key) {
-  if (!copiesOnServer || refusalCount.get() >= MAX_REFUSAL_COUNT) {
-    return false;
+    runAll(
+        MissingKeys.findMissingKeys(target, keys),
+        key -> {
+          if (!tryCopyOnServer(source, target, key)) {
+            copyObject(source, key, target, key);
+          }
+        });
   }
-  long size = source.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key));
-  if (!target.tryCopyObject(source.getLocation().toAbsoluteKey(key), key)) {
-    refusalCount.incrementAndGet();
-    return false;
-  }
-  refusalCount.set(0);
-  recordCopy(size);
-  return true;
-}
 
-void recordCopy(long size) { objectCount.increment(); byteCount.add(size); }
+  private boolean tryCopyOnServer(ObjectStore source, ObjectStore target, String key) {
+    if (!copiesOnServer || refusalCount.get() >= MAX_REFUSAL_COUNT) {
+      return false;
+    }
+    long size = source.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key));
+    if (!target.tryCopyObject(source.getLocation().toAbsoluteKey(key), key)) {
+      refusalCount.incrementAndGet();
+      return false;
+    }
+    refusalCount.set(0);
+    recordCopy(size);
+    return true;
+  }
+
+  void recordCopy(long size) {
+    objectCount.increment();
+    byteCount.add(size);
+  }
 
   void copyObject(ObjectStore source, String sourceKey, ObjectStore target, String targetKey) {
     transferObject(source, sourceKey, target, targetKey, () -> {});
@@ -130,12 +148,33 @@ void recordCopy(long size) { objectCount.increment(); byteCount.add(size); }
       String sourceKey,
       ObjectStore target,
       String targetKey,
-      Runnable beforePut) { ObjectSuffix suffix = source.getSuffix(sourceKey, MAX_SMALL_BYTES); if (suffix.bytes().length == suffix.objectSize()) { beforePut.run(); target.putIfAbsent(targetKey, suffix.bytes()); } else {
-runLargeTransfer(() -> transferLargeObject(source, sourceKey, suffix.objectSize(), target, targetKey, beforePut)); }
-recordCopy(suffix.objectSize()); }
+      Runnable beforePut) {
+    ObjectSuffix suffix = source.getSuffix(sourceKey, MAX_SMALL_BYTES);
+    if (suffix.bytes().length == suffix.objectSize()) {
+      beforePut.run();
+      target.putIfAbsent(targetKey, suffix.bytes());
+    } else {
+      runLargeTransfer(
+          () ->
+              transferLargeObject(
+                  source, sourceKey, suffix.objectSize(), target, targetKey, beforePut));
+    }
+    recordCopy(suffix.objectSize());
+  }
 
-private void transferLargeObject(ObjectStore source, String sourceKey, long size, ObjectStore target, String targetKey, Runnable beforePut) {
-if (size <= MAX_BUFFERED_BYTES) { byte[] content = source.getRange(sourceKey, 0, (int) size); beforePut.run(); target.putIfAbsent(targetKey, content); } else { Path file = scratchDirectory.resolve("lockstep-" + UUID.randomUUID());
+  private void transferLargeObject(
+      ObjectStore source,
+      String sourceKey,
+      long size,
+      ObjectStore target,
+      String targetKey,
+      Runnable beforePut) {
+    if (size <= MAX_BUFFERED_BYTES) {
+      byte[] content = source.getRange(sourceKey, 0, (int) size);
+      beforePut.run();
+      target.putIfAbsent(targetKey, content);
+    } else {
+      Path file = scratchDirectory.resolve("lockstep-" + UUID.randomUUID());
       try (Closeable _ = () -> Files.deleteIfExists(file)) {
         source.downloadRange(sourceKey, 0, size, file);
         beforePut.run();
@@ -143,7 +182,8 @@ if (size <= MAX_BUFFERED_BYTES) { byte[] content = source.getRange(sourceKey, 0,
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-    } }
+    }
+  }
 
   BackupProgress getProgress() {
     return new BackupProgress(version, objectCount.sum(), byteCount.sum());

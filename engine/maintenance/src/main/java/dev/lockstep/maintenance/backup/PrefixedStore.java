@@ -32,9 +32,12 @@ record PrefixedStore(ObjectStore parent, String keyPrefix) implements ObjectStor
     parent.putFileIfAbsent(keyPrefix + key, file);
   }
 
-  @Override public boolean tryCopyObject(String sourceKey, String key) { return parent.tryCopyObject(sourceKey, keyPrefix + key); }
+  @Override
+  public boolean tryCopyObject(String sourceKey, String key) {
+    return parent.tryCopyObject(sourceKey, keyPrefix + key);
+  }
 
-@Override
+  @Override
   public byte[] getObject(String key) {
     return parent.getObject(keyPrefix + key);
   }

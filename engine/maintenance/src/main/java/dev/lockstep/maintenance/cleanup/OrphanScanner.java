@@ -113,8 +113,7 @@ public final class OrphanScanner {
 
   private Pass createPass() {
     return new Pass(
-        new StoreListing(context.store(), context.scheduler()),
-        new LedgerKeys(context));
+        new StoreListing(context.store(), context.scheduler()), new LedgerKeys(context));
   }
 
   private CleanupReport resumePass() {

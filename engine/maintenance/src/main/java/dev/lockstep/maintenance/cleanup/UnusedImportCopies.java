@@ -1,18 +1,15 @@
 package dev.lockstep.maintenance.cleanup;
-import dev.lockstep.storage.ObjectNotFoundException;
-import com.google.common.base.Suppliers;
-import dev.lockstep.format.data.ExportChunk;
-import dev.lockstep.storage.ObjectStore;
-import com.google.common.collect.ListMultimap;
-import java.util.function.Supplier;
-import com.google.common.collect.LinkedListMultimap;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
 import dev.lockstep.commit.retention.VersionSet;
+import dev.lockstep.format.data.ExportChunk;
 import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
@@ -22,19 +19,23 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Finds the objects of an {@link ImportCopy} or an {@link ExportChunk} that no retained version can
- * export. A removed entry never returns and schema ids only grow, so it reads only the first version
- * of each retained range.
+ * export. A removed entry never returns and schema ids only grow, so it reads only the first
+ * version of each retained range.
  */
 final class UnusedImportCopies {
   /** Objects that are usable while a table has this schema and all {@code entryIds}. */
-  private record SharedObjects(int schemaId, long lastEntryId, Supplier<List<Long>> entryIds, List<String> keys) {}
+  private record SharedObjects(
+      int schemaId, long lastEntryId, Supplier<List<Long>> entryIds, List<String> keys) {}
 
   private UnusedImportCopies() {}
 
@@ -44,7 +45,9 @@ final class UnusedImportCopies {
       return List.of();
     }
     VersionSet retained = context.retention().readRetainedVersions();
-    copiesByTableId.values().removeIf(copy -> retained.contains(Sequences.getVersion(copy.lastEntryId())));
+    copiesByTableId
+        .values()
+        .removeIf(copy -> retained.contains(Sequences.getVersion(copy.lastEntryId())));
     Head head = Head.read(context.nodes(), context.heads().readFromCatalog());
     // The entries of a shared index are older than their table.
     head.listSourceHolds(context.nodes()).stream()
@@ -68,14 +71,28 @@ final class UnusedImportCopies {
   private static Multimap<Long, SharedObjects> groupKeys(ObjectStore store, Stream<String> keys) {
     Multimap<Long, SharedObjects> copiesByTableId = LinkedHashMultimap.create();
     ListMultimap<ExportChunk, String> keysByChunk = LinkedListMultimap.create();
-    keys.forEach(key -> {
-      ExportChunk.findOwner(key).ifPresent(chunk -> keysByChunk.put(chunk, key));
-      ImportCopy.parseKey(key).ifPresent(copy -> copiesByTableId.put(copy.tableId(),
-          new SharedObjects(copy.schemaId(), copy.entryId(), () -> List.of(copy.entryId()), List.of(key))));
-    });
+    keys.forEach(
+        key -> {
+          ExportChunk.findOwner(key).ifPresent(chunk -> keysByChunk.put(chunk, key));
+          ImportCopy.parseKey(key)
+              .ifPresent(
+                  copy ->
+                      copiesByTableId.put(
+                          copy.tableId(),
+                          new SharedObjects(
+                              copy.schemaId(),
+                              copy.entryId(),
+                              () -> List.of(copy.entryId()),
+                              List.of(key))));
+        });
     for (ExportChunk chunk : keysByChunk.keySet()) {
-      copiesByTableId.put(chunk.tableId(),
-          new SharedObjects(chunk.schemaId(), chunk.lastEntryId(), Suppliers.memoize(() -> readEntryIds(store, chunk)), List.copyOf(keysByChunk.get(chunk))));
+      copiesByTableId.put(
+          chunk.tableId(),
+          new SharedObjects(
+              chunk.schemaId(),
+              chunk.lastEntryId(),
+              Suppliers.memoize(() -> readEntryIds(store, chunk)),
+              List.copyOf(keysByChunk.get(chunk))));
     }
     return copiesByTableId;
   }
@@ -92,9 +109,16 @@ final class UnusedImportCopies {
   private static void removeUsedCopies(Table table, Collection<SharedObjects> copies) {
     if (!copies.isEmpty()) {
       int schemaId = table.getSchema().id();
-      Set<Long> entryIds = table.listEntries(_ -> true, Integer.MAX_VALUE).stream().map(FileEntry::id).collect(toSet());
-      copies.removeIf(copy -> copy.schemaId() >= schemaId && entryIds.contains(copy.lastEntryId())
-          && !copy.entryIds().get().isEmpty() && entryIds.containsAll(copy.entryIds().get()));
+      Set<Long> entryIds =
+          table.listEntries(_ -> true, Integer.MAX_VALUE).stream()
+              .map(FileEntry::id)
+              .collect(toSet());
+      copies.removeIf(
+          copy ->
+              copy.schemaId() >= schemaId
+                  && entryIds.contains(copy.lastEntryId())
+                  && !copy.entryIds().get().isEmpty()
+                  && entryIds.containsAll(copy.entryIds().get()));
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.lockstep.maintenance.compaction;
-import java.util.Iterator;
-import dev.lockstep.common.Futures;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.lockstep.common.Futures;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 final class EntryCursor {
   private static final int MAX_CONCURRENT_SCREENINGS = 64;
 
-private final Predicate<FileEntry> isCandidate;
+  private final Predicate<FileEntry> isCandidate;
 
   /** By table id, the entry id up to which no file needs a rewrite. */
   private final Map<Long, Long> checkedEntryIds = new ConcurrentHashMap<>();
@@ -31,10 +31,16 @@ private final Predicate<FileEntry> isCandidate;
   Optional<FileEntry> findFile(
       Table table,
       Predicate<FileEntry> isAvailable,
-      Function<FileEntry, Optional<FileEntry>> check) { return findFile(table, isAvailable, _ -> true, check); }
+      Function<FileEntry, Optional<FileEntry>> check) {
+    return findFile(table, isAvailable, _ -> true, check);
+  }
 
-/** Runs {@code check} only if {@code screen} passes, which runs for many files at once. */
-Optional<FileEntry> findFile(Table table, Predicate<FileEntry> isAvailable, Predicate<FileEntry> screen, Function<FileEntry, Optional<FileEntry>> check) {
+  /** Runs {@code check} only if {@code screen} passes, which runs for many files at once. */
+  Optional<FileEntry> findFile(
+      Table table,
+      Predicate<FileEntry> isAvailable,
+      Predicate<FileEntry> screen,
+      Function<FileEntry, Optional<FileEntry>> check) {
     long checkedId = checkedEntryIds.getOrDefault(table.getId(), -1L);
     List<FileEntry> candidates =
         table
@@ -46,8 +52,19 @@ Optional<FileEntry> findFile(Table table, Predicate<FileEntry> isAvailable, Pred
             .sorted(Comparator.comparingLong(FileEntry::id))
             .toList();
     boolean hasSkippedFile = false;
-    Iterator<Boolean> screenings = Iterables.concat(Lists.transform(Lists.partition(candidates, MAX_CONCURRENT_SCREENINGS), batch -> Futures.mapConcurrently(batch, entry -> !isAvailable.test(entry) || screen.test(entry), Futures.VIRTUAL_THREADS))).iterator();
-for (FileEntry candidate : candidates) { boolean needsCheck = screenings.next(); if (!isAvailable.test(candidate)) {
+    Iterator<Boolean> screenings =
+        Iterables.concat(
+                Lists.transform(
+                    Lists.partition(candidates, MAX_CONCURRENT_SCREENINGS),
+                    batch ->
+                        Futures.mapConcurrently(
+                            batch,
+                            entry -> !isAvailable.test(entry) || screen.test(entry),
+                            Futures.VIRTUAL_THREADS)))
+            .iterator();
+    for (FileEntry candidate : candidates) {
+      boolean needsCheck = screenings.next();
+      if (!isAvailable.test(candidate)) {
         hasSkippedFile = true;
         continue;
       }

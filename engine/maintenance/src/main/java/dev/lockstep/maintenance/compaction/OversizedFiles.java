@@ -33,7 +33,10 @@ final class OversizedFiles {
   Optional<FileEntry> findFile(Snapshot snapshot, Table table, Predicate<FileEntry> isAvailable) {
     return cursor.findFile(
         table,
-        isAvailable, this::isOversized, entry -> Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
+        isAvailable,
+        this::isOversized,
+        entry ->
+            Optional.of(entry).filter(_ -> isOversized(entry) && canSplit(snapshot, table, entry)));
   }
 
   // Minor compaction rewrites every packed file by itself.
@@ -43,7 +46,10 @@ final class OversizedFiles {
     }
     DataFile file = FileWeights.getFile(entry);
     // Only the encoder that bounds its row groups writes either index.
-return file.pageIndexBytes() == 0 && file.keyIndex() == null && !file.location().isPacked() && !file.location().isImported()
+    return file.pageIndexBytes() == 0
+        && file.keyIndex() == null
+        && !file.location().isPacked()
+        && !file.location().isImported()
         && (file.decodedBytes() == 0 || file.decodedBytes() > RowGroupLimits.MAX_BYTES);
   }
 

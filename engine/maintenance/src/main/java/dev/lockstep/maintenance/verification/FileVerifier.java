@@ -1,5 +1,4 @@
 package dev.lockstep.maintenance.verification;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -14,6 +13,7 @@ import dev.lockstep.scan.file.OldImportChecksums;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -89,30 +89,34 @@ public final class FileVerifier {
   /** Throws {@code DATA_CORRUPTED} unless {@code key} holds the imported {@code file}. */
   public static void verifyImported(ObjectStore store, FileLocation file, String key) {
     if (file.length() <= READ_BYTES) {
-  verifyImportedContent(file, store.getSuffix(key, (int) file.length()));
-  return;
-}
-ParquetTail tail = parseTail(file, store.getSuffix(key, requireNonNull(file.tail()).length()));
-for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
-  int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
-  tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));
-}
-}
+      verifyImportedContent(file, store.getSuffix(key, (int) file.length()));
+      return;
+    }
+    ParquetTail tail = parseTail(file, store.getSuffix(key, requireNonNull(file.tail()).length()));
+    for (long offset = 0; offset < tail.getBodyLength(); offset += READ_BYTES) {
+      int length = (int) Math.min(READ_BYTES, tail.getBodyLength() - offset);
+      tail.verifyBlocks(offset, ByteBuffer.wrap(store.getRange(key, offset, length)));
+    }
+  }
 
-/** Like {@link #verifyImported}, given as many of the object's last bytes as {@code file} has. */
-public static void verifyImportedContent(FileLocation file, ObjectSuffix content) {
-  ParquetTail tail = parseTail(file, content);
-  tail.verifyBlocks(/* offset= */ 0, ByteBuffer.wrap(content.bytes(), 0, (int) tail.getBodyLength()));
-}
+  /** Like {@link #verifyImported}, given as many of the object's last bytes as {@code file} has. */
+  public static void verifyImportedContent(FileLocation file, ObjectSuffix content) {
+    ParquetTail tail = parseTail(file, content);
+    tail.verifyBlocks(
+        /* offset= */ 0, ByteBuffer.wrap(content.bytes(), 0, (int) tail.getBodyLength()));
+  }
 
-private static ParquetTail parseTail(FileLocation file, ObjectSuffix suffix) {
-if (suffix.objectSize() != file.length()) {
+  private static ParquetTail parseTail(FileLocation file, ObjectSuffix suffix) {
+    if (suffix.objectSize() != file.length()) {
       throw new LockstepException(
           ErrorCode.DATA_CORRUPTED,
           "%s has %d bytes, but had %d when it was imported"
               .formatted(file, suffix.objectSize(), file.length()));
     }
-byte[] bytes = suffix.bytes();
-return ParquetTail.parse(file, Arrays.copyOfRange(bytes, bytes.length - requireNonNull(file.tail()).length(), bytes.length));
-}
+    byte[] bytes = suffix.bytes();
+    return ParquetTail.parse(
+        file,
+        Arrays.copyOfRange(
+            bytes, bytes.length - requireNonNull(file.tail()).length(), bytes.length));
+  }
 }

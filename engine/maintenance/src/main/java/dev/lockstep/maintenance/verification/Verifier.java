@@ -1,10 +1,7 @@
 package dev.lockstep.maintenance.verification;
-import java.util.Deque;
-import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.retention.VersionSet;
@@ -29,8 +26,10 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.backup.StoredSchedule;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -51,9 +50,9 @@ import java.util.function.Supplier;
 public final class Verifier {
   private static final int MAX_CONCURRENT_READS = 32;
 
-// A small file takes one slot, and any other object its share of the concurrent reads.
-private static final int MAX_SLOT_COUNT = 512;
-private static final int MAX_SMALL_BYTES = 512 << 10;
+  // A small file takes one slot, and any other object its share of the concurrent reads.
+  private static final int MAX_SLOT_COUNT = 512;
+  private static final int MAX_SMALL_BYTES = 512 << 10;
 
   private static final int MAX_REPORTED_PROBLEMS = 100;
   private static final int VERSION_PAGE_SIZE = 10_000;
@@ -68,13 +67,17 @@ private static final int MAX_SMALL_BYTES = 512 << 10;
     Range<Long> versions;
 
     DataObject(Range<Long> versions) {
-      this.versions = versions; }
+      this.versions = versions;
+    }
 
-/** The size of a pack is unknown. */
-int countSlots() {
-  FileLocation file = files.iterator().next();
-  return file.isPacked() || file.length() > MAX_SMALL_BYTES ? MAX_SLOT_COUNT / MAX_CONCURRENT_READS : 1;
-} }
+    /** The size of a pack is unknown. */
+    int countSlots() {
+      FileLocation file = files.iterator().next();
+      return file.isPacked() || file.length() > MAX_SMALL_BYTES
+          ? MAX_SLOT_COUNT / MAX_CONCURRENT_READS
+          : 1;
+    }
+  }
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -96,7 +99,8 @@ int countSlots() {
   private long metadataObjectCount;
   private long fileCount;
   private long byteCount;
-  private long problemCount; private long checkCount;
+  private long problemCount;
+  private long checkCount;
 
   /**
    * Creates a verifier.
@@ -258,35 +262,43 @@ int countSlots() {
     pendingFileCount += object.files.add(file) ? 1 : 0;
   }
 
-/** Starts a check whenever the oldest has ended, so that no round trip waits for a whole batch. */
-private void verifyPendingFiles() {
-  Deque<RunningCheck> checks = new ArrayDeque<>();
-  int slotCount = 0;
-  for (DataObject object : pendingObjects.values()) {
-    while (slotCount + object.countSlots() > MAX_SLOT_COUNT) {
-      slotCount -= checks.getFirst().object.countSlots();
-      finishCheck(checks.removeFirst());
+  /**
+   * Starts a check whenever the oldest has ended, so that no round trip waits for a whole batch.
+   */
+  private void verifyPendingFiles() {
+    Deque<RunningCheck> checks = new ArrayDeque<>();
+    int slotCount = 0;
+    for (DataObject object : pendingObjects.values()) {
+      while (slotCount + object.countSlots() > MAX_SLOT_COUNT) {
+        slotCount -= checks.getFirst().object.countSlots();
+        finishCheck(checks.removeFirst());
+      }
+      slotCount += object.countSlots();
+      checks.add(
+          new RunningCheck(
+              object,
+              CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler)));
     }
-    slotCount += object.countSlots();
-    checks.add(new RunningCheck(object, CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler)));
-  }
-  checks.forEach(this::finishCheck);
-  progressListener.accept(createReport());
-  pendingObjects.clear();
-  pendingFileCount = 0;
-}
-
-private record RunningCheck(DataObject object, CompletableFuture<Void> result) {}
-
-private void finishCheck(RunningCheck check) {
-  Set<FileLocation> files = check.object.files;
-  checkObject(files.iterator().next().objectKey(), check.object.versions, () -> scheduler.getResult(check.result));
-  fileCount += files.size();
-  byteCount += files.stream().mapToLong(FileLocation::length).sum();
-  if (++checkCount % MAX_CONCURRENT_READS == 0) {
+    checks.forEach(this::finishCheck);
     progressListener.accept(createReport());
+    pendingObjects.clear();
+    pendingFileCount = 0;
   }
-}
+
+  private record RunningCheck(DataObject object, CompletableFuture<?> result) {}
+
+  private void finishCheck(RunningCheck check) {
+    Set<FileLocation> files = check.object.files;
+    checkObject(
+        files.iterator().next().objectKey(),
+        check.object.versions,
+        () -> scheduler.getResult(check.result));
+    fileCount += files.size();
+    byteCount += files.stream().mapToLong(FileLocation::length).sum();
+    if (++checkCount % MAX_CONCURRENT_READS == 0) {
+      progressListener.accept(createReport());
+    }
+  }
 
   /** Like {@link #checkReference}, for a check that reads only the object {@code key}. */
   public void checkObject(String key, Range<Long> versions, Runnable check) {

@@ -1,7 +1,4 @@
 package dev.lockstep.maintenance.backup;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Optional;
-import java.util.function.Function;
 
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
@@ -29,9 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,28 +40,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a warehouse that is compacted and cleaned up meanwhile. */
 class BackupTest extends BackupFixture {
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void hasTheServerCopyUnlessItRefuses(boolean isRefused) {
-  writeRow(1);
-  AtomicInteger copyCount = new AtomicInteger();
-  Function<StoreLocation, ObjectStore> factory = location -> new ForwardingObjectStore(openStore(location)) {
-    @Override
-    public boolean tryCopyObject(String sourceKey, String key) {
-      copyCount.incrementAndGet();
-      if (!isRefused) {
-        putIfAbsent(key, warehouse.objects.getObject(sourceKey));
-      }
-      return !isRefused;
-    }
-  };
-  BackupLocations locations = new BackupLocations(List.of(StoreLocation.parse(LOCATION)), factory, /* sharesServer= */ true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hasTheServerCopyUnlessItRefuses(boolean isRefused) {
+    writeRow(1);
+    AtomicInteger copyCount = new AtomicInteger();
+    Function<StoreLocation, ObjectStore> factory =
+        location ->
+            new ForwardingObjectStore(openStore(location)) {
+              @Override
+              public boolean tryCopyObject(String sourceKey, String key) {
+                copyCount.incrementAndGet();
+                if (!isRefused) {
+                  putIfAbsent(key, warehouse.objects.getObject(sourceKey));
+                }
+                return !isRefused;
+              }
+            };
+    BackupLocations locations =
+        new BackupLocations(
+            List.of(StoreLocation.parse(LOCATION)), factory, /* sharesServer= */ true);
 
-  BackupProgress progress = new BackupService(warehouse.context, locations, () -> accessSnapshot, Optional::empty, List::of, directory).createBackup(LOCATION, _ -> {});
+    BackupProgress progress =
+        new BackupService(
+                warehouse.context,
+                locations,
+                () -> accessSnapshot,
+                Optional::empty,
+                List::of,
+                directory)
+            .createBackup(LOCATION, _ -> {});
 
-  assertThat(progress.copiedObjectCount()).isPositive().isEqualTo(copyCount.get());
-  assertRestoredRowCount(1);
-}
+    assertThat(progress.copiedObjectCount()).isPositive().isEqualTo(copyCount.get());
+    assertRestoredRowCount(1);
+  }
 
   private static final String REPLACED_URI = "s3://lake/latest.parquet";
 

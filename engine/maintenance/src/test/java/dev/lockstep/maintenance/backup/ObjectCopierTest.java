@@ -22,7 +22,8 @@ class ObjectCopierTest {
     ObjectCopier.runConcurrently(
         IntStream.range(0, TASK_COUNT).boxed().toList(),
         index -> {
-          assertThat(runningCount.incrementAndGet()).isLessThanOrEqualTo(ObjectCopier.MAX_CONCURRENT_COPIES);
+          assertThat(runningCount.incrementAndGet())
+              .isLessThanOrEqualTo(ObjectCopier.MAX_CONCURRENT_COPIES);
           if (index == 0) {
             assertThat(awaitUninterruptibly(laterTasks, Duration.ofSeconds(30))).isTrue();
           } else {

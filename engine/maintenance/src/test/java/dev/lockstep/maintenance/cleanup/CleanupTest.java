@@ -1,5 +1,4 @@
 package dev.lockstep.maintenance.cleanup;
-import dev.lockstep.format.data.ExportChunk;
 
 import static dev.lockstep.maintenance.MaintainedWarehouse.RETENTION;
 import static dev.lockstep.maintenance.MaintainedWarehouse.createRow;
@@ -18,6 +17,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.data.ExportChunk;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.StagingPrefix;
@@ -269,29 +269,40 @@ class CleanupTest {
   }
 
   @Test
-void deletesAnExportChunkOnceNoVersionHasAllItsEntries() {
-  TableName name = warehouse.createTable("exported", /* keyed= */ false);
-  for (long id = 0; id < 2; id++) {
-    warehouse.writeRows(name, List.of(createRow(id, 1L, "row")));
+  void deletesAnExportChunkOnceNoVersionHasAllItsEntries() {
+    TableName name = warehouse.createTable("exported", /* keyed= */ false);
+    for (long id = 0; id < 2; id++) {
+      warehouse.writeRows(name, List.of(createRow(id, 1L, "row")));
+    }
+    Table exported = warehouse.getTable(name);
+    List<FileEntry> entries = exported.listEntries(Filter.all());
+    ExportChunk chunk =
+        new ExportChunk(
+            exported.getId(), exported.getSchema().id(), entries.getLast().id(), /* hash= */ -1);
+    warehouse.objects.putIfAbsent(
+        chunk.getEntryIdsKey(),
+        ExportChunk.encodeEntryIds(entries.stream().map(FileEntry::id).toList()));
+    warehouse.objects.putIfAbsent(chunk.getKey("rows.parquet"), new byte[1]);
+    warehouse.createTable("later", /* keyed= */ false);
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    assertThat(warehouse.listKeys(ImportCopy.ROOT)).hasSize(2);
+
+    long version = warehouse.getLatest().getVersion();
+    warehouse.commit(
+        _ ->
+            List.of(
+                new Change.Compact(
+                    TableTarget.of(exported),
+                    version,
+                    List.of(entries.getFirst().getKey()),
+                    List.of())));
+    warehouse.orphanScanner.scan(/* dryRun= */ false);
+    assertThat(warehouse.listKeys(ImportCopy.ROOT)).hasSize(2);
+    warehouse.passTime(RETENTION.multipliedBy(2));
+    assertThat(warehouse.listKeys(ImportCopy.ROOT)).isEmpty();
   }
-  Table exported = warehouse.getTable(name);
-  List<FileEntry> entries = exported.listEntries(Filter.all());
-  ExportChunk chunk = new ExportChunk(exported.getId(), exported.getSchema().id(), entries.getLast().id(), /* hash= */ -1);
-  warehouse.objects.putIfAbsent(chunk.getEntryIdsKey(), ExportChunk.encodeEntryIds(entries.stream().map(FileEntry::id).toList()));
-  warehouse.objects.putIfAbsent(chunk.getKey("rows.parquet"), new byte[1]);
-  warehouse.createTable("later", /* keyed= */ false);
-  warehouse.passTime(RETENTION.multipliedBy(2));
-  assertThat(warehouse.listKeys(ImportCopy.ROOT)).hasSize(2);
 
-  long version = warehouse.getLatest().getVersion();
-  warehouse.commit(_ -> List.of(new Change.Compact(TableTarget.of(exported), version, List.of(entries.getFirst().getKey()), List.of())));
-  warehouse.orphanScanner.scan(/* dryRun= */ false);
-  assertThat(warehouse.listKeys(ImportCopy.ROOT)).hasSize(2);
-  warehouse.passTime(RETENTION.multipliedBy(2));
-  assertThat(warehouse.listKeys(ImportCopy.ROOT)).isEmpty();
-}
-
-@Test
+  @Test
   void restoreRevivesDroppedObjectsOrIsRefusedOnceTheyAreReleased() {
     Table old;
     try (SnapshotLease lease =

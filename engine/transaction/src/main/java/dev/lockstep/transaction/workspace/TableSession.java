@@ -203,7 +203,13 @@ public final class TableSession implements AutoCloseable {
 
   /** Returns the live rows of the table that equal a row of {@code relation} on {@code columns}. */
   public String bindEqualRows(String relation, List<Column> columns) {
-    Filter filter = ValueFilters.computeScanFilter(session, relation, columns, ValueFilters.computeFilter(session, relation, columns), storedTable);
+    Filter filter =
+        ValueFilters.computeScanFilter(
+            session,
+            relation,
+            columns,
+            ValueFilters.computeFilter(session, relation, columns),
+            storedTable);
     return SqlText.renderSemiJoin(session.bindTable(storedTable, filter), relation, columns);
   }
 
@@ -257,7 +263,9 @@ public final class TableSession implements AutoCloseable {
     }
     recordFilter(otherRows);
     pendingLookup = new ValueLookup(table, relation, columns, condition);
-    exposedFilter = filter; Filter keys = ValueFilters.computeScanFilter(session, relation, columns, values, storedTable); return exposeRows(Filter.or(List.of(otherRows, Filter.and(List.of(condition, keys)))));
+    exposedFilter = filter;
+    Filter keys = ValueFilters.computeScanFilter(session, relation, columns, values, storedTable);
+    return exposeRows(Filter.or(List.of(otherRows, Filter.and(List.of(condition, keys)))));
   }
 
   /** Records the read of {@link #exposeEqualRows}. The caller has recorded {@code writtenKeys}. */

@@ -62,6 +62,6 @@ public final class BackupOptions {
                     warehouse.trustedCertificate(),
                     // A KMS key exists in one region only.
                     endpoints == null && region == null ? warehouse.kmsKeyId() : null)),
-/* sharesServer= */ endpoints == null || endpoints.equals(warehouse.endpoints()));
+        /* sharesServer= */ endpoints == null || endpoints.equals(warehouse.endpoints()));
   }
 }

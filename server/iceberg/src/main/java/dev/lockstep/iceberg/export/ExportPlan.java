@@ -20,7 +20,8 @@ import java.util.Set;
  *
  * @param referencedFiles whole objects in which every row is live
  * @param changedFiles whole objects that readers can use, but of which rows may be deleted
- * @param copies files that readers cannot use, and of which no later entry removes a row. Each gets a rewrite that all versions share.
+ * @param copies files that readers cannot use, and of which no later entry removes a row. Each gets
+ *     a rewrite that all versions share.
  * @param rewrites the other entries with rows, in groups that each become one file
  */
 record ExportPlan(
@@ -33,9 +34,9 @@ record ExportPlan(
 
   static final int MAX_REWRITE_FILES = 1_024;
 
-// Many small files are rewritten together, because each rewrite has a fixed cost.
-private static final long MIN_SEPARATE_COPY_BYTES = 4 << 20;
-private static final int MAX_SMALL_COPY_COUNT = 16;
+  // Many small files are rewritten together, because each rewrite has a fixed cost.
+  private static final long MIN_SEPARATE_COPY_BYTES = 4 << 20;
+  private static final int MAX_SMALL_COPY_COUNT = 16;
 
   ExportPlan {
     referencedFiles = List.copyOf(referencedFiles);
@@ -44,15 +45,22 @@ private static final int MAX_SMALL_COPY_COUNT = 16;
     rewrites = List.copyOf(rewrites);
   }
 
-  /** Returns the ids of the data files among all {@code entries} from which no other removes a row. */
+  /**
+   * Returns the ids of the data files among all {@code entries} from which no other removes a row.
+   */
   static Set<Long> findUnchangedIds(TableSchema schema, List<FileEntry> entries) {
-    List<FileEntry> files = entries.stream().filter(entry -> !entry.isDelete() && !MergeRule.isConditional(schema, entry)).toList();
+    List<FileEntry> files =
+        entries.stream()
+            .filter(entry -> !entry.isDelete() && !MergeRule.isConditional(schema, entry))
+            .toList();
     if (!schema.hasPrimaryKey() && files.size() == entries.size()) {
       return files.stream().map(FileEntry::id).collect(toSet());
     }
     BoundsTree candidates = new BoundsTree(files, schema.primaryKey());
     for (FileEntry entry : entries) {
-      findRemovedRows(schema, entry).ifPresent(filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
+      findRemovedRows(schema, entry)
+          .ifPresent(
+              filter -> candidates.removeOlderEntries(entry.writeSequence(), filter::mayMatch));
     }
     return candidates.streamRemainingEntries().map(FileEntry::id).collect(toSet());
   }
@@ -62,7 +70,11 @@ private static final int MAX_SMALL_COPY_COUNT = 16;
    *
    * @param unusableEntryIds the standalone files that the reader would misread
    */
-  static ExportPlan create(TableSchema schema, List<FileEntry> entries, Set<Long> unchangedIds, Set<Long> unusableEntryIds) {
+  static ExportPlan create(
+      TableSchema schema,
+      List<FileEntry> entries,
+      Set<Long> unchangedIds,
+      Set<Long> unusableEntryIds) {
     List<DataFile> referencedFiles = new ArrayList<>();
     List<FileEntry> copies = new ArrayList<>();
     List<FileEntry> inputs = new ArrayList<>();
@@ -70,7 +82,9 @@ private static final int MAX_SMALL_COPY_COUNT = 16;
     for (FileEntry entry : entries) {
       DataFile file = getFile(entry);
       boolean isUnchanged = unchangedIds.contains(entry.id());
-      if (unusableEntryIds.contains(entry.id()) || MergeRule.isConditional(schema, entry) || !isReadableInPlace(schema, file)) {
+      if (unusableEntryIds.contains(entry.id())
+          || MergeRule.isConditional(schema, entry)
+          || !isReadableInPlace(schema, file)) {
         (isUnchanged && !file.location().isPacked() ? copies : inputs).add(entry);
       } else if (isUnchanged && !file.hasDeletionVector()) {
         referencedFiles.add(file);
@@ -78,7 +92,10 @@ private static final int MAX_SMALL_COPY_COUNT = 16;
         (file.rowCount() <= DeletionVector.MAX_FILE_ROW_COUNT ? changedFiles : inputs).add(entry);
       }
     }
-    List<FileEntry> smallCopies = copies.stream().filter(entry -> getFile(entry).location().length() < MIN_SEPARATE_COPY_BYTES).toList();
+    List<FileEntry> smallCopies =
+        copies.stream()
+            .filter(entry -> getFile(entry).location().length() < MIN_SEPARATE_COPY_BYTES)
+            .toList();
     if (smallCopies.size() > MAX_SMALL_COPY_COUNT) {
       copies.removeAll(Set.copyOf(smallCopies));
       inputs.addAll(smallCopies);
@@ -87,16 +104,17 @@ private static final int MAX_SMALL_COPY_COUNT = 16;
   }
 
   /** Readers verify no checksums of an imported file, and decode foreign files differently. */
-private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
-    return !file.location().isPacked() && !file.location().isImported()
+  private static boolean isReadableInPlace(TableSchema schema, DataFile file) {
+    return !file.location().isPacked()
+        && !file.location().isImported()
         && file.listUncheckedColumnIds().isEmpty()
         && !hasConvertedColumn(schema, file)
-        && !hasDroppedColumn(schema, file)
-        ;
+        && !hasDroppedColumn(schema, file);
   }
 
   /** PyIceberg takes {@code column != value} for true in every row of a file without the column. */
-  static boolean lacksColumn(TableSchema schema, FileEntry entry) { return !Set.copyOf(getFile(entry).columnIds()).containsAll(schema.getColumnIds());
+  static boolean lacksColumn(TableSchema schema, FileEntry entry) {
+    return !Set.copyOf(getFile(entry).columnIds()).containsAll(schema.getColumnIds());
   }
 
   /** A signature covers the whole file, and the reader of a clone may never have had the column. */

@@ -1,7 +1,4 @@
 package dev.lockstep.iceberg.export;
-import java.util.stream.Gatherers;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.ManifestContent;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -17,7 +14,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.TableMetadata;
@@ -46,8 +46,7 @@ public final class ExportedFiles {
   private final AsyncCache<String, long[]> hashesByExport =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_BYTES)
-          .weigher(
-              (String _, long[] hashes) -> ENTRY_OVERHEAD_BYTES + hashes.length * Long.BYTES)
+          .weigher((String _, long[] hashes) -> ENTRY_OVERHEAD_BYTES + hashes.length * Long.BYTES)
           .expireAfterAccess(Duration.ofHours(1))
           .buildAsync();
 
@@ -64,7 +63,13 @@ public final class ExportedFiles {
       return true;
     }
     TableExport table = export.get();
-    long[] hashes = Futures.await(hashesByExport.get(table.metadataLocation(), (_, _) -> CompletableFuture.supplyAsync(() -> readHashes(table), Futures.VIRTUAL_THREADS)));
+    long[] hashes =
+        Futures.await(
+            hashesByExport.get(
+                table.metadataLocation(),
+                (_, _) ->
+                    CompletableFuture.supplyAsync(
+                        () -> readHashes(table), Futures.VIRTUAL_THREADS)));
     return Arrays.binarySearch(hashes, hashLocation(store.getLocation().toAbsoluteKey(key))) >= 0;
   }
 
@@ -72,16 +77,23 @@ public final class ExportedFiles {
     TableMetadata metadata = TableMetadataParser.fromJson(export.metadataJson());
     FileIO files = new ReadOnlyFileIo(store);
     return metadata.currentSnapshot().allManifests(files).stream()
-        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, manifest -> readHashes(manifest, files, metadata)))
-        .flatMapToLong(Arrays::stream).sorted().toArray();
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READS, manifest -> readHashes(manifest, files, metadata)))
+        .flatMapToLong(Arrays::stream)
+        .sorted()
+        .toArray();
   }
 
   /** Includes the manifest itself, which may be shared with other exports. */
   private long[] readHashes(ManifestFile manifest, FileIO files, TableMetadata metadata) {
     LongStream.Builder hashes = LongStream.builder().add(hashLocation(manifest.path()));
-    try (CloseableIterable<String> locations = manifest.content() == ManifestContent.DATA
-        ? ManifestFiles.readPaths(manifest, files, metadata.specsById())
-        : CloseableIterable.transform(ManifestFiles.readDeleteManifest(manifest, files, metadata.specsById()), DeleteFile::location)) {
+    try (CloseableIterable<String> locations =
+        manifest.content() == ManifestContent.DATA
+            ? ManifestFiles.readPaths(manifest, files, metadata.specsById())
+            : CloseableIterable.transform(
+                ManifestFiles.readDeleteManifest(manifest, files, metadata.specsById()),
+                DeleteFile::location)) {
       locations.forEach(location -> hashes.add(hashLocation(location)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read manifest " + manifest.path(), e);

@@ -1,11 +1,9 @@
 package dev.lockstep.iceberg.export;
-import java.util.function.UnaryOperator;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.data.ImportCopy;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.root.Snapshot;
@@ -39,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 
 /** Writes the live rows of file entries as standalone Parquet files. Blocking and thread-safe. */
 final class Materializer {
@@ -81,7 +80,10 @@ final class Materializer {
     }
   }
 
-  /** Stores the {@link ImportCopy} of {@code entry}, of which no later entry may remove a row. Returns empty if the file has no row. */
+  /**
+   * Stores the {@link ImportCopy} of {@code entry}, of which no later entry may remove a row.
+   * Returns empty if the file has no row.
+   */
   Optional<DataFile> writeCopy(Snapshot snapshot, Table table, FileEntry entry) {
     // An export of another version may have stored it while this one wrote its earlier files.
     try {
@@ -92,9 +94,13 @@ final class Materializer {
     }
   }
 
-  /** Returns the file, whose name {@code keys} turns into its key, or empty if no row of {@code inputs} is live. */
+  /**
+   * Returns the file, whose name {@code keys} turns into its key, or empty if no row of {@code
+   * inputs} is live.
+   */
   Optional<DataFile> writeLiveRows(
-      UnaryOperator<String> keys, Snapshot snapshot, Table table, List<FileEntry> inputs) { return writeFile(keys.apply(UUID.randomUUID() + ".parquet"), snapshot, table, inputs);
+      UnaryOperator<String> keys, Snapshot snapshot, Table table, List<FileEntry> inputs) {
+    return writeFile(keys.apply(UUID.randomUUID() + ".parquet"), snapshot, table, inputs);
   }
 
   private static String getCopyKey(Table table, FileEntry entry) {

@@ -1,10 +1,4 @@
 package dev.lockstep.iceberg.export;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestFile;
-import java.io.IOException;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
-import java.io.UncheckedIOException;
-import org.apache.iceberg.ManifestWriter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +8,8 @@ import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +17,10 @@ import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.SnapshotUpdate;
@@ -30,6 +28,7 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 
 /** Describes data files as an unpartitioned Iceberg table with one snapshot. */
 final class MetadataWriter {
@@ -49,7 +48,10 @@ final class MetadataWriter {
    * Writes the manifests of {@code files} and the manifest list, which also has {@code
    * sharedManifests}, and returns the table metadata as JSON.
    */
-  String writeManifests(List<DataFile> files, List<ManifestFile> sharedManifests, List<PositionDeletes.Description> deletes) {
+  String writeManifests(
+      List<DataFile> files,
+      List<ManifestFile> sharedManifests,
+      List<PositionDeletes.Description> deletes) {
     BufferedTableOperations operations = new BufferedTableOperations(createEmptyTable());
     BaseTable table = new BaseTable(operations, prefix.getDirectory(), _ -> {});
     AppendFiles append = table.newFastAppend();
@@ -62,7 +64,12 @@ final class MetadataWriter {
       RowDelta delta = table.newRowDelta();
       deletes.forEach(description -> delta.addDeletes(description.toDeleteFile()));
       commitUpdate(delta);
-      operations.commit(operations.current(), TableMetadata.buildFrom(operations.current()).removeSnapshots(appendId).discardChanges().build());
+      operations.commit(
+          operations.current(),
+          TableMetadata.buildFrom(operations.current())
+              .removeSnapshots(appendId)
+              .discardChanges()
+              .build());
     }
     Futures.mapConcurrently(
         operations.getFilesByName().entrySet(),
@@ -75,19 +82,21 @@ final class MetadataWriter {
   }
 
   /** Stores a manifest under {@code key} that any snapshot can take. {@code files} is not empty. */
-ManifestFile writeSharedManifest(String key, List<DataFile> files) {
-  InMemoryOutputFile output = new InMemoryOutputFile(store.getLocation().toAbsoluteKey(key));
-  ManifestWriter<org.apache.iceberg.DataFile> writer = ManifestFiles.write(FORMAT_VERSION, createEmptyTable().spec(), output, /* snapshotId= */ null);
-  try (writer) {
-    files.forEach(file -> writer.add(convertFile(file)));
-  } catch (IOException e) {
-    throw new UncheckedIOException("cannot encode manifest " + key, e);
+  ManifestFile writeSharedManifest(String key, List<DataFile> files) {
+    InMemoryOutputFile output = new InMemoryOutputFile(store.getLocation().toAbsoluteKey(key));
+    ManifestWriter<org.apache.iceberg.DataFile> writer =
+        ManifestFiles.write(
+            FORMAT_VERSION, createEmptyTable().spec(), output, /* snapshotId= */ null);
+    try (writer) {
+      files.forEach(file -> writer.add(convertFile(file)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot encode manifest " + key, e);
+    }
+    store.putIfAbsent(key, output.toByteArray());
+    return writer.toManifestFile();
   }
-  store.putIfAbsent(key, output.toByteArray());
-  return writer.toManifestFile();
-}
 
-// Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
+  // Iceberg's own thread pool stops at SIGTERM, before the node has finished its requests.
   private static void commitUpdate(SnapshotUpdate<?> update) {
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
@@ -112,8 +121,8 @@ ManifestFile writeSharedManifest(String key, List<DataFile> files) {
     Map<String, String> properties = new HashMap<>();
     properties.put(TableExport.VERSION_PROPERTY, Long.toString(prefix.version()));
     // A merge would read and copy the shared manifests.
-properties.put(TableProperties.MANIFEST_MERGE_ENABLED, "false");
-// Stops PURGE and Spark's cleanup procedures from deleting the warehouse's own data files.
+    properties.put(TableProperties.MANIFEST_MERGE_ENABLED, "false");
+    // Stops PURGE and Spark's cleanup procedures from deleting the warehouse's own data files.
     properties.put(TableProperties.GC_ENABLED, "false");
     // Bounds need not be tight. In this mode Spark prunes by them, but computes min and max from
     // rows.

@@ -1,9 +1,7 @@
 package dev.lockstep.iceberg.export;
-import java.util.function.UnaryOperator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
@@ -27,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
@@ -42,7 +41,11 @@ import org.roaringbitmap.RoaringBitmap;
  * copy it. Blocking and thread-safe.
  */
 record PositionDeletes(
-    ObjectStore store, QueryEngine engine, UnaryOperator<String> keys, Snapshot snapshot, Table table) {
+    ObjectStore store,
+    QueryEngine engine,
+    UnaryOperator<String> keys,
+    Snapshot snapshot,
+    Table table) {
   /** They share one session, and are fetched together. */
   static final int MAX_FILES_PER_CALL = 8;
 
@@ -52,15 +55,31 @@ record PositionDeletes(
   /** {@code deletes} is null if every row of {@code file} is live. */
   record ExportedFile(DataFile file, @Nullable Description deletes) {}
 
-/** A position delete file. The paths are absolute. */
-record Description(String path, long length, long rowCount, String dataPath) {
-  DeleteFile toDeleteFile() {
-    // Equal bounds tell the readers that no other data file needs this one.
-    Map<Integer, ByteBuffer> bounds = Map.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
-    return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned()).ofPositionDeletes().withPath(path).withFormat(FileFormat.PARQUET).withFileSizeInBytes(length)
-        .withMetrics(new Metrics(rowCount, /* columnSizes= */ null, /* valueCounts= */ null, /* nullValueCounts= */ null, /* nanValueCounts= */ null, bounds, bounds)).build();
+  /** A position delete file. The paths are absolute. */
+  record Description(String path, long length, long rowCount, String dataPath) {
+    DeleteFile toDeleteFile() {
+      // Equal bounds tell the readers that no other data file needs this one.
+      Map<Integer, ByteBuffer> bounds =
+          Map.of(
+              MetadataColumns.DELETE_FILE_PATH.fieldId(),
+              ByteBuffer.wrap(dataPath.getBytes(UTF_8)));
+      return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+          .ofPositionDeletes()
+          .withPath(path)
+          .withFormat(FileFormat.PARQUET)
+          .withFileSizeInBytes(length)
+          .withMetrics(
+              new Metrics(
+                  rowCount,
+                  /* columnSizes= */ null,
+                  /* valueCounts= */ null,
+                  /* nullValueCounts= */ null,
+                  /* nanValueCounts= */ null,
+                  bounds,
+                  bounds))
+          .build();
+    }
   }
-}
 
   /** Returns the files of those {@code entries} that have a live row. */
   List<ExportedFile> exportFiles(List<FileEntry> entries) {
@@ -101,8 +120,12 @@ record Description(String path, long length, long rowCount, String dataPath) {
     String key = keys.apply(UUID.randomUUID() + "-deletes.parquet");
     store.putFileIfAbsent(key, output);
 
-return new Description(store.getLocation().toAbsoluteKey(key), Files.size(output), positions.getLongCardinality(), dataPath);
-}
+    return new Description(
+        store.getLocation().toAbsoluteKey(key),
+        Files.size(output),
+        positions.getLongCardinality(),
+        dataPath);
+  }
 
   private static byte[] encodePositions(RoaringBitmap positions) {
     ParquetEncoder encoder = new ParquetEncoder(List.of(POSITION));

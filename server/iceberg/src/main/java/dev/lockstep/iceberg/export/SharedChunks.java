@@ -1,30 +1,31 @@
 package dev.lockstep.iceberg.export;
-import org.apache.iceberg.GenericManifestFile;
-import java.util.UUID;
-import dev.lockstep.server.json.Json;
-import java.util.Base64;
-import java.util.List;
-import java.util.stream.Gatherers;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestFile;
-import java.util.Comparator;
-import dev.lockstep.format.data.ExportChunk;
-import dev.lockstep.format.table.FileEntry;
+
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.lockstep.storage.ObjectStore;
-import java.io.IOException;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
-import dev.lockstep.storage.ObjectNotFoundException;
 import com.google.common.hash.Hashing;
-import java.util.Optional;
-import com.github.benmanes.caffeine.cache.Cache;
-import java.io.UncheckedIOException;
+import dev.lockstep.format.data.ExportChunk;
+import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
+import dev.lockstep.server.json.Json;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectNotFoundException;
+import dev.lockstep.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.GenericManifestFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 
 /**
  * Divides a table into runs of entries whose exports later versions reuse. Where a run ends depends
@@ -47,7 +48,10 @@ final class SharedChunks {
   record Description(String manifest, List<PositionDeletes.Description> deletes) {}
 
   /** The exports of the chunks, and the entries that are in none. */
-  record Result(List<ManifestFile> manifests, List<PositionDeletes.Description> deletes, List<FileEntry> otherEntries) {}
+  record Result(
+      List<ManifestFile> manifests,
+      List<PositionDeletes.Description> deletes,
+      List<FileEntry> otherEntries) {}
 
   private record Run(ExportChunk chunk, List<FileEntry> entries) {}
 
@@ -56,21 +60,30 @@ final class SharedChunks {
 
   /** Cleanup deletes no chunk whose entries a retained version has. */
   private final Cache<ExportChunk, Description> descriptions =
-      Caffeine.newBuilder().maximumWeight(MAX_CACHED_RECORD_COUNT).weigher((ExportChunk _, Description description) -> 10 + description.deletes().size()).build();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_RECORD_COUNT)
+          .weigher((ExportChunk _, Description description) -> 10 + description.deletes().size())
+          .build();
 
   SharedChunks(ObjectStore store, FileExporter files) {
     this.store = store;
     this.files = files;
   }
 
-  Result exportChunks(FileExporter.Request request, List<FileEntry> dataEntries, MetadataWriter writer) {
+  Result exportChunks(
+      FileExporter.Request request, List<FileEntry> dataEntries, MetadataWriter writer) {
     List<Run> runs = new ArrayList<>();
     List<FileEntry> otherEntries = new ArrayList<>();
     List<FileEntry> run = new ArrayList<>();
-    for (FileEntry entry : dataEntries.stream().sorted(Comparator.comparingLong(FileEntry::position).thenComparingLong(FileEntry::id)).toList()) {
+    for (FileEntry entry :
+        dataEntries.stream()
+            .sorted(Comparator.comparingLong(FileEntry::position).thenComparingLong(FileEntry::id))
+            .toList()) {
       run.add(entry);
-      if (run.size() == MAX_ENTRY_COUNT || Hashing.murmur3_32_fixed().hashLong(entry.id()).asInt() % MEAN_ENTRY_COUNT == 0) {
-        if (run.size() >= MEAN_ENTRY_COUNT / 8 && Iterables.all(run, member -> isStable(request, member))) {
+      if (run.size() == MAX_ENTRY_COUNT
+          || Hashing.murmur3_32_fixed().hashLong(entry.id()).asInt() % MEAN_ENTRY_COUNT == 0) {
+        if (run.size() >= MEAN_ENTRY_COUNT / 8
+            && Iterables.all(run, member -> isStable(request, member))) {
           runs.add(new Run(nameChunk(request, run), run));
         } else {
           otherEntries.addAll(run);
@@ -81,33 +94,58 @@ final class SharedChunks {
     otherEntries.addAll(run);
     List<Run> missing = new ArrayList<>();
     List<Description> exported = new ArrayList<>();
-    Streams.forEachPair(runs.stream(), FileExporter.mapInBatches(runs, MAX_CONCURRENT_READS, known -> findDescription(known.chunk)).stream(),
-        (known, description) -> description.ifPresentOrElse(exported::add, () -> missing.add(known)));
-    missing.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_WRITES, unknown -> writeChunk(request, unknown, writer))).forEach(exported::add);
+    Streams.forEachPair(
+        runs.stream(),
+        FileExporter.mapInBatches(runs, MAX_CONCURRENT_READS, known -> findDescription(known.chunk))
+            .stream(),
+        (known, description) ->
+            description.ifPresentOrElse(exported::add, () -> missing.add(known)));
+    missing.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_WRITES, unknown -> writeChunk(request, unknown, writer)))
+        .forEach(exported::add);
     return new Result(
-        exported.stream().map(Description::manifest).filter(manifest -> !manifest.isEmpty()).map(SharedChunks::decodeManifest).toList(),
+        exported.stream()
+            .map(Description::manifest)
+            .filter(manifest -> !manifest.isEmpty())
+            .map(SharedChunks::decodeManifest)
+            .toList(),
         exported.stream().flatMap(description -> description.deletes().stream()).toList(),
         otherEntries);
   }
 
-  /** Returns whether {@code entry} has the same live rows in every version, and may stay for long. */
+  /**
+   * Returns whether {@code entry} has the same live rows in every version, and may stay for long.
+   */
   private static boolean isStable(FileExporter.Request request, FileEntry entry) {
-    return request.unchangedIds().contains(entry.id()) && !ExportPlan.getFile(entry).location().isPacked();
+    return request.unchangedIds().contains(entry.id())
+        && !ExportPlan.getFile(entry).location().isPacked();
   }
 
   private ExportChunk nameChunk(FileExporter.Request request, List<FileEntry> entries) {
     // Manifests have absolute paths.
-    Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(store.getLocation().toString()).putBoolean(Iterables.any(entries, request::needsPadding));
+    Hasher hasher =
+        Hashing.sha256()
+            .newHasher()
+            .putUnencodedChars(store.getLocation().toString())
+            .putBoolean(Iterables.any(entries, request::needsPadding));
     entries.forEach(entry -> hasher.putLong(entry.id()));
     Table table = request.table();
-    return new ExportChunk(table.getId(), table.getSchema().id(), entries.stream().mapToLong(FileEntry::id).max().orElseThrow(), hasher.hash().asLong());
+    return new ExportChunk(
+        table.getId(),
+        table.getSchema().id(),
+        entries.stream().mapToLong(FileEntry::id).max().orElseThrow(),
+        hasher.hash().asLong());
   }
 
   private Optional<Description> findDescription(ExportChunk chunk) {
     Description description = descriptions.getIfPresent(chunk);
     try {
       if (description == null) {
-        description = Json.MAPPER.readValue(store.getObject(chunk.getKey(DESCRIPTION_NAME)), Description.class);
+        description =
+            Json.MAPPER.readValue(
+                store.getObject(chunk.getKey(DESCRIPTION_NAME)), Description.class);
         descriptions.put(chunk, description);
       }
       return Optional.of(description);
@@ -125,11 +163,19 @@ final class SharedChunks {
     if (stored.isPresent()) {
       return stored.get();
     }
-    store.putIfAbsent(chunk.getEntryIdsKey(), ExportChunk.encodeEntryIds(Lists.transform(run.entries, FileEntry::id)));
+    store.putIfAbsent(
+        chunk.getEntryIdsKey(),
+        ExportChunk.encodeEntryIds(Lists.transform(run.entries, FileEntry::id)));
     FileExporter.Result result = files.exportEntries(request, run.entries, chunk::getKey);
     try {
-      byte[] manifest = result.files().isEmpty() ? new byte[0] : encodeManifest(writer.writeSharedManifest(chunk.getKey(UUID.randomUUID() + ".avro"), result.files()));
-      Description description = new Description(Base64.getEncoder().encodeToString(manifest), result.deletes());
+      byte[] manifest =
+          result.files().isEmpty()
+              ? new byte[0]
+              : encodeManifest(
+                  writer.writeSharedManifest(
+                      chunk.getKey(UUID.randomUUID() + ".avro"), result.files()));
+      Description description =
+          new Description(Base64.getEncoder().encodeToString(manifest), result.deletes());
       store.putIfAbsent(chunk.getKey(DESCRIPTION_NAME), Json.MAPPER.writeValueAsBytes(description));
       descriptions.put(chunk, description);
       return description;
@@ -141,13 +187,15 @@ final class SharedChunks {
   }
 
   /** The encoding needs a snapshot id, but an append takes only a manifest without one. */
-private static byte[] encodeManifest(ManifestFile manifest) throws IOException {
-  return ManifestFiles.encode(GenericManifestFile.copyOf(manifest).withSnapshotId(0L).build());
-}
+  private static byte[] encodeManifest(ManifestFile manifest) throws IOException {
+    return ManifestFiles.encode(GenericManifestFile.copyOf(manifest).withSnapshotId(0L).build());
+  }
 
-private static ManifestFile decodeManifest(String encoded) {
+  private static ManifestFile decodeManifest(String encoded) {
     try {
-      return GenericManifestFile.copyOf(ManifestFiles.decode(Base64.getDecoder().decode(encoded))).withSnapshotId(null).build();
+      return GenericManifestFile.copyOf(ManifestFiles.decode(Base64.getDecoder().decode(encoded)))
+          .withSnapshotId(null)
+          .build();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot decode a shared manifest", e);
     }

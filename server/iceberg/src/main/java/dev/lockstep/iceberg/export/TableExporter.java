@@ -1,19 +1,13 @@
 package dev.lockstep.iceberg.export;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.Maintenance;
@@ -21,12 +15,10 @@ import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.apache.iceberg.DeleteFile;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,9 +37,15 @@ public final class TableExporter {
   private final FileExporter files;
   private final SharedChunks chunks;
 
-  /** By metadata key. Also lets concurrent and retried requests wait for one export. Failures are not cached. */
+  /**
+   * By metadata key. Also lets concurrent and retried requests wait for one export. Failures are
+   * not cached.
+   */
   private final AsyncCache<String, TableExport> exports =
-      Caffeine.newBuilder().maximumWeight(MAX_CACHED_CHARACTERS).weigher((String _, TableExport export) -> export.metadataJson().length()).buildAsync();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .weigher((String _, TableExport export) -> export.metadataJson().length())
+          .buildAsync();
 
   public TableExporter(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
     this.store = store;
@@ -65,7 +63,12 @@ public final class TableExporter {
     return Futures.await(
         exports.get(
             prefix.getMetadataKey(store.getLocation() + (padsColumns ? "" : "#unpadded")),
-            (key, _) -> CompletableFuture.supplyAsync(() -> readOrWriteExport(key, () -> writeFiles(prefix, snapshot, table, padsColumns)), Futures.VIRTUAL_THREADS)));
+            (key, _) ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        readOrWriteExport(
+                            key, () -> writeFiles(prefix, snapshot, table, padsColumns)),
+                    Futures.VIRTUAL_THREADS)));
   }
 
   private TableExport readOrWriteExport(String key, Supplier<byte[]> writer) {
@@ -89,15 +92,32 @@ public final class TableExporter {
   }
 
   /** Writes every object except the metadata file, and returns that file's content. */
-  private byte[] writeFiles(ExportPrefix prefix, Snapshot snapshot, Table table, boolean padsColumns) {
+  private byte[] writeFiles(
+      ExportPrefix prefix, Snapshot snapshot, Table table, boolean padsColumns) {
     List<FileEntry> entries = table.listEntries(Filter.all());
-    var request = new FileExporter.Request(snapshot, table, ExportPlan.findUnchangedIds(table.getSchema(), entries), padsColumns);
+    var request =
+        new FileExporter.Request(
+            snapshot, table, ExportPlan.findUnchangedIds(table.getSchema(), entries), padsColumns);
     MetadataWriter writer = new MetadataWriter(store, prefix, table.getSchema());
-    SharedChunks.Result shared = chunks.exportChunks(request, entries.stream().filter(entry -> !entry.isDelete() && ExportPlan.getFile(entry).rowCount() > 0).toList(), writer);
+    SharedChunks.Result shared =
+        chunks.exportChunks(
+            request,
+            entries.stream()
+                .filter(entry -> !entry.isDelete() && ExportPlan.getFile(entry).rowCount() > 0)
+                .toList(),
+            writer);
     FileExporter.Result own = files.exportEntries(request, shared.otherEntries(), prefix::getKey);
-    List<PositionDeletes.Description> deletes = Stream.concat(shared.deletes().stream(), own.deletes().stream()).toList();
-    byte[] metadata = writer.writeManifests(own.files(), shared.manifests(), deletes).getBytes(UTF_8);
-    LOG.info("exported: table_id={} version={} shared_manifests={} other_files={} delete_files={}", prefix.tableId(), prefix.version(), shared.manifests().size(), own.files().size(), deletes.size());
+    List<PositionDeletes.Description> deletes =
+        Stream.concat(shared.deletes().stream(), own.deletes().stream()).toList();
+    byte[] metadata =
+        writer.writeManifests(own.files(), shared.manifests(), deletes).getBytes(UTF_8);
+    LOG.info(
+        "exported: table_id={} version={} shared_manifests={} other_files={} delete_files={}",
+        prefix.tableId(),
+        prefix.version(),
+        shared.manifests().size(),
+        own.files().size(),
+        deletes.size());
     return metadata;
   }
 }

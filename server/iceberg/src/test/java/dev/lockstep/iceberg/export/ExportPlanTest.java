@@ -28,7 +28,8 @@ class ExportPlanTest {
     FileEntry checked = createEntry(1, new Bounds(Map.of(1, ColumnBounds.of(null, null, true))));
     FileEntry unchecked = createEntry(2, Bounds.UNKNOWN);
 
-    ExportPlan plan = ExportPlan.create(schema, List.of(checked, unchecked), Set.of(1L, 2L), Set.of());
+    ExportPlan plan =
+        ExportPlan.create(schema, List.of(checked, unchecked), Set.of(1L, 2L), Set.of());
 
     assertThat(plan.referencedFiles()).containsExactly(checked.content().findFile().orElseThrow());
     assertThat(plan.copies()).containsExactly(unchecked);
@@ -46,8 +47,11 @@ class ExportPlanTest {
     FileEntry entry = createEntry(1, new Bounds(Map.of(1, ColumnBounds.of(null, null, true))));
 
     assertThat(ExportPlan.lacksColumn(schema, entry)).isTrue();
-assertThat(ExportPlan.create(schema, List.of(entry), Set.of(1L), Set.of()).referencedFiles()).hasSize(1);
-ExportPlan plan = ExportPlan.create(schema, List.of(entry), Set.of(1L), Set.of(1L)); assertThat(plan.referencedFiles()).isEmpty(); assertThat(plan.copies()).containsExactly(entry);
+    assertThat(ExportPlan.create(schema, List.of(entry), Set.of(1L), Set.of()).referencedFiles())
+        .hasSize(1);
+    ExportPlan plan = ExportPlan.create(schema, List.of(entry), Set.of(1L), Set.of(1L));
+    assertThat(plan.referencedFiles()).isEmpty();
+    assertThat(plan.copies()).containsExactly(entry);
   }
 
   private static FileEntry createEntry(long id, Bounds bounds) {

@@ -112,7 +112,8 @@ final class MaterializerTest {
   @CanIgnoreReturnValue
   private static long rewriteTable(Materializer materializer, Snapshot snapshot, Table table) {
     return materializer
-        .writeLiveRows( new ExportPrefix(snapshot.getVersion(), table.getId())::getKey,
+        .writeLiveRows(
+            new ExportPrefix(snapshot.getVersion(), table.getId())::getKey,
             snapshot,
             table,
             table.listEntries(Filter.all()))

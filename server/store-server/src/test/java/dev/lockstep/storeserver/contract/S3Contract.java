@@ -60,17 +60,17 @@ abstract class S3Contract extends ObjectStoreContract {
   }
 
   @Test
-void copiesAnObjectOnTheServer() {
-  byte[] content = {1, 2, 3};
-  String sourceKey = createForeignObject(content);
+  void copiesAnObjectOnTheServer() {
+    byte[] content = {1, 2, 3};
+    String sourceKey = createForeignObject(content);
 
-  assertThat(store.tryCopyObject(sourceKey, "copy of+it")).isTrue();
-  assertThat(store.getObject("copy of+it")).isEqualTo(content);
-  assertThat(store.tryCopyObject(sourceKey + "-absent", "other")).isFalse();
-  assertThat(store.findSize("other")).isEmpty();
-}
+    assertThat(store.tryCopyObject(sourceKey, "copy of+it")).isTrue();
+    assertThat(store.getObject("copy of+it")).isEqualTo(content);
+    assertThat(store.tryCopyObject(sourceKey + "-absent", "other")).isFalse();
+    assertThat(store.findSize("other")).isEmpty();
+  }
 
-@Test
+  @Test
   void listsAndAbortsUnfinishedUploads() {
     try (S3Client client = createSdkClient()) {
       String key = store.getLocation().prefix() + "unfinished";

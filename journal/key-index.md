@@ -1,0 +1,38 @@
+# Large tables with random keys
+
+## Problem
+
+A table of sessions has hashed keys and is clustered by tenant, so the bounds of a file or row group exclude no key.
+
+- A lookup or `ON CONFLICT` read the key column of the whole table.
+- A scan compared each of its row groups with each newer file. Under 50,000 upserts a second on 100 million keys, one tenant's p99 was 2.8 to 4.1 s.
+- Each merge after a load read all the files that it overlapped. 100 million keys took over 13 minutes.
+
+These need three mechanisms. One stored index does not solve the second: 50,000 random keys a second touch every page of any index within seconds.
+
+## Decision
+
+**A lookup uses an index inside the Parquet file** (`StoredKeyIndex`). It leads from a key's hash to row groups, with one read of 2 KiB for each key and file, and takes 3.5 bytes a row.
+It covers one column of the key, and is a hint: the scan still applies the filter. A scan skips it if it has few candidate row groups and has decoded their keys.
+
+| Option | Verdict |
+|---|---|
+| One index for the table, as a tree of its own | Every merge would rewrite most of its leaves. It would need its own erasure, cleanup, backup and time travel. |
+| An object beside each file | The same, in part. Inside the file, a hash is erased with its row and needs no ledger record. |
+| Parquet's Bloom filters | One read for each row group, and a false positive rate for each pair of key and row group. |
+
+**A scan uses one index in memory of the recently written keys** (`RecentKeys`). All scans and versions of a table share it, and it outlives the compaction of the files that it came from.
+A row then takes one lookup. The index is built only once scans have spent as much without it, and takes at most a sixth of the memory cache. Without it, the scan compares files as before.
+
+**A bulk load is merged in two passes.** Seal steps, which any maintenance node runs, sort stretches of the load by key (`SortedRuns`). The next merge divides into key ranges (`MergeRanges`),
+and each task reads only its part of each run, in Java. Splitting each input into one fragment for each range would write a quadratic number of objects, and a shuffle on local disk would not resume after a crash.
+
+## What went wrong
+
+UUIDs were hashed by the XOR of their halves. Keys whose halves have a constant XOR all collided, and the in-memory index became quadratic. Both halves are now mixed.
+
+## Not done
+
+- Marking replaced rows still reads all keys of a file, once for a batch of upserts.
+- A table's key-range merges run one step at a time, on the cores of one node, and as many tasks as fit in an eighth of its heap.
+- A load into a `LATEST BY` table, and a transaction's own writes, are still compared file by file.
