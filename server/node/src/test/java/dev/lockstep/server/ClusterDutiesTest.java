@@ -80,7 +80,8 @@ class ClusterDutiesTest {
         assertThat(membership.getView().listCompactors("d" + index, _ -> true))
             .containsExactly(membership.getSelf());
       }
-      TestCluster.waitUntil(() -> faulty.get("/ready").getText().contains("but others can"));
+      TestCluster.waitUntil(
+          () -> faulty.get("/ready").getText().contains("cannot reach the store or the sequencer"));
 
       cluster.failStoreLookups(Set.of(0, 1));
       TestCluster.waitUntil(() -> !isCollector.getAsBoolean());
@@ -102,7 +103,8 @@ class ClusterDutiesTest {
       TestCluster.waitForMembers(2, faulty, healthy);
 
       cluster.failStoreLookups(Set.of(1));
-      TestCluster.waitUntil(() -> faulty.get("/ready").getText().contains("but others can"));
+      TestCluster.waitUntil(
+          () -> faulty.get("/ready").getText().contains("cannot reach the store or the sequencer"));
 
       cluster.failStoreLookups(Set.of(0, 1));
       TestCluster.waitUntil(() -> faulty.get("/ready").getStatus() == 200);
