@@ -119,7 +119,8 @@ public final class ResidentTables {
       return files.splitByRollup(rollup);
     }
     TableResidency residency = getOrCreateResidency(request.table());
-    residency.getDemand().recordViewScan(ScanSample.of(request, request.table().getSchema()));
+    residency.getDemand().recordViewScan(request.table(), ScanSample.of(request, request.table().getSchema()));
+ var _ = residency.awaitLoad(context, request);
     List<Scan> replacements = new ArrayList<>(1);
     return files
         .splitByRollup(
@@ -194,8 +195,9 @@ public final class ResidentTables {
     if (scan instanceof ResidentScan) {
       return scan;
     }
+    boolean hasWaited = scan == null && residency.awaitLoad(context, request);
     residency.requestPlan();
-    if (scan == null && environment.limits().isEager()) {
+    if (hasWaited || (scan == null && environment.limits().isEager())) {
       scan = tryOpenResidentRows(context, request, residency);
     }
     return scan == null ? openFiles(context, request, residency) : scan;
@@ -244,9 +246,7 @@ public final class ResidentTables {
   private static @Nullable ResidentTable findTableWithColumns(
       TableResidency residency, ScanRequest request) {
     ResidentTable resident = residency.findResident();
-    return resident != null
-            && resident.getLayout().containsColumns(request.columns())
-            && resident.getLayout().containsColumns(request.filter())
+    return resident != null && resident.getLayout().containsColumns(request)
         ? resident
         : null;
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.resident;
 
+import dev.lockstep.scan.ScanRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -164,7 +165,11 @@ final class RowLayout {
     return true;
   }
 
-  boolean containsColumns(Filter filter) {
+  boolean containsColumns(ScanRequest request) {
+ return containsColumns(request.columns()) && containsColumns(request.filter());
+ }
+
+ boolean containsColumns(Filter filter) {
     boolean[] lacksColumn = {false};
     filter.visitColumnIds(columnId -> lacksColumn[0] |= findColumn(columnId) == NONE);
     return !lacksColumn[0];

@@ -35,7 +35,10 @@ final class TableDemand {
   /** The scan rate is a moving average over about this many ticks. */
   private static final int RATE_TICK_COUNT = 60;
 
-  /** See {@link #isScannedOften}. */
+  /** So many recent scans are rarely one statement. */
+ private static final int MIN_AWAITING_SCAN_COUNT = 3;
+
+ /** See {@link #isScannedOften}. */
   private static final int MIN_FREQUENT_SCAN_COUNT = 5;
 
   private final MonotonicClock clock;
@@ -49,6 +52,7 @@ final class TableDemand {
   private double recentScanCount;
   private long lastScanNanos;
   private boolean isPlanning;
+ private boolean hasPlanned;
   private long nextPlanNanos;
   private long planDelayNanos;
   private long nextLoadNanos;
@@ -70,6 +74,9 @@ final class TableDemand {
     samples.add(sample);
     recentScanCount++;
     lastScanNanos = clock.getNanos();
+    recordVersion(table); }
+
+  private void recordVersion(Table table) {
     if (table.getContentVersion() > newestTable.getContentVersion()) {
       versionCount = Math.min(MIN_VERSION_COUNT, versionCount + 1);
     }
@@ -77,7 +84,8 @@ final class TableDemand {
   }
 
   /** A lookup that a materialized view answers affects only the columns. */
-  synchronized void recordViewScan(ScanSample sample) {
+  synchronized void recordViewScan(Table table, ScanSample sample) {
+ recordVersion(table);
     if (viewSamples.size() == MAX_SAMPLE_COUNT) {
       viewSamples.remove();
     }
@@ -133,6 +141,7 @@ final class TableDemand {
   synchronized void recordReassignment() {
     nextPlanNanos = clock.getNanos();
     nextLoadNanos = nextPlanNanos;
+ hasPlanned = false;
     planDelayNanos = 0;
     loadDelayNanos = 0;
   }
@@ -156,6 +165,23 @@ final class TableDemand {
 
   synchronized Set<Integer> getWideColumnIds() {
     return Set.copyOf(wideColumnIds);
+  }
+
+  /** Returns whether the table has begun to be scanned often, and has had no plan for its keys. */
+  synchronized boolean needsFirstPlan() {
+    return !hasPlanned && recentScanCount >= MIN_AWAITING_SCAN_COUNT;
+  }
+
+  /** Like {@link #tryStartPlan}, but it needs no samples yet. */
+  synchronized boolean tryStartFirstPlan() {
+    boolean isDue = !hasPlanned && !isPlanning;
+    hasPlanned = true;
+    isPlanning |= isDue;
+    return isDue;
+  }
+
+  synchronized boolean hasChangedBetweenScans() {
+    return isEager || versionCount > 1;
   }
 
   /** Returns whether the caller is to plan the table, and then to call {@link #finishPlan}. */

@@ -1,5 +1,7 @@
 package dev.lockstep.scan.resident;
 
+import dev.lockstep.format.table.EntrySummary;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -57,9 +59,16 @@ final class TableResidency {
 
   private static final int TICKS_PER_SWEEP = 5;
 
+  /** The first scans of a large shard wait this long for others, which show what to load. */
+  private static final Duration SAMPLING_TIME = Duration.ofSeconds(1);
+
+  /** The scans of a smaller table are cheap enough to run beside its load. */
+  private static final long MIN_AWAITED_ROW_COUNT = 1 << 21;
+
   private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
+ private final LoadGate gate = new LoadGate();
   private final DoublePredicate evictor;
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
@@ -69,7 +78,8 @@ final class TableResidency {
   private volatile @Nullable WeakReference<TableView> lastView;
 
   private volatile TableShard assignedShard;
-  private volatile long loadNanos;
+  private volatile @Nullable RowLayout loadingLayout;
+ private volatile long loadNanos;
   private volatile boolean isClosed;
   private long tickCount;
 
@@ -294,6 +304,38 @@ final class TableResidency {
     }
   }
 
+  /**
+   * Blocks while a large shard loads rows that {@code request} would otherwise read from the files.
+   * Returns whether it did.
+   */
+  boolean awaitLoad(ScanContext context, ScanRequest request) {
+    ResidentTable current = resident.get();
+    if (current != null) {
+      RowLayout next = loadingLayout;
+      return next != null
+          && next.containsColumns(request)
+          && !current.getLayout().containsColumns(request)
+          && gate.waitUntilOpen(context);
+    }
+    if (demand.needsFirstPlan() && isLargeShard(request.table()) && demand.tryStartFirstPlan()) {
+      gate.close();
+      environment
+          .executor()
+          .execute(
+              () -> {
+                Uninterruptibles.sleepUninterruptibly(SAMPLING_TIME);
+                runPlan();
+              });
+    }
+    return gate.waitUntilOpen(context);
+  }
+
+  private boolean isLargeShard(Table table) {
+    return !environment.limits().isEager()
+        && !environment.assignments().findShard(table).isWhole()
+        && table.findSummary().map(EntrySummary::rowCount).orElse(0L) >= MIN_AWAITED_ROW_COUNT;
+  }
+
   /** Adapts the resident rows to the recent scans, if that is due. */
   void requestPlan() {
     if (demand.tryStartPlan()) {
@@ -305,7 +347,7 @@ final class TableResidency {
   private void runPlan() {
     try {
       ResidentTable current = resident.get();
-      if (current == null && !(demand.mayLoad() && needsNewFiles())) {
+      if (current == null && !(demand.mayLoad() && demand.hasChangedBetweenScans() && needsNewFiles())) {
         return;
       }
       ScanContext context = environment.contexts().get();
@@ -321,8 +363,7 @@ final class TableResidency {
     } catch (RuntimeException e) {
       LOG.debug("table={} was not loaded", demand.getNewestTable().getName(), e);
       demand.recordFailure(e);
-    } finally {
-      demand.finishPlan();
+    } finally { loadingLayout = null; gate.open(); demand.finishPlan();
     }
   }
 
@@ -338,6 +379,10 @@ final class TableResidency {
       }
     }
     if (demand.mayLoad()) {
+      if (isLargeShard(demand.getNewestTable())) {
+        loadingLayout = plan.layout();
+        gate.close();
+      }
       loadPermits.acquireUninterruptibly();
       long startNanos = environment.clock().getNanos();
       try {

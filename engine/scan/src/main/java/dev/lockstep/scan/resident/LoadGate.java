@@ -1,0 +1,39 @@
+package dev.lockstep.scan.resident;
+
+import dev.lockstep.scan.ScanContext;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes the scans of a shard wait for its load. Each would otherwise read many of the same files,
+ * and together they would leave the load no CPU time. See journal/shards.md. Thread-safe.
+ */
+final class LoadGate {
+  /** Afterwards, scans read the files. */
+  private static final Duration MAX_CLOSED_TIME = Duration.ofSeconds(60);
+
+  private volatile CompletableFuture<Boolean> opening = CompletableFuture.completedFuture(true);
+
+  synchronized void close() {
+    if (opening.isDone()) {
+      opening =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(false, MAX_CLOSED_TIME.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  synchronized void open() {
+    opening.complete(true);
+  }
+
+  /** Returns whether it had to wait. It throws if the statement ends meanwhile. */
+  boolean waitUntilOpen(ScanContext context) {
+    CompletableFuture<Boolean> current = opening;
+    if (current.isDone()) {
+      return false;
+    }
+    var _ = context.await(current.copy());
+    return true;
+  }
+}
