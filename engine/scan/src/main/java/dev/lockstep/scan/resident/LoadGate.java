@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LoadGate {
   /** Afterwards, scans read the files. */
-  private static final Duration MAX_CLOSED_TIME = Duration.ofSeconds(60);
+  private static final Duration MAX_CLOSED_TIME = Duration.ofMinutes(2);
 
   private volatile CompletableFuture<Boolean> opening = CompletableFuture.completedFuture(true);
 

@@ -1,5 +1,8 @@
 package dev.lockstep.scan.resident;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.ImmutableSet;
+import dev.lockstep.format.schema.TypeKind;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
@@ -60,6 +63,8 @@ final class ResidencyPlanner {
   private static final int MIN_PARTITION_BITS = 6;
   private static final int UNIQUE_KEYS_PER_PARTITION = 256;
   private static final int TIME_SAMPLE_COUNT = 15;
+  private static final int MAX_UNREAD_COLUMN_COUNT = 3;
+  private static final ImmutableSet<TypeKind> NARROW_TYPES = Sets.immutableEnumSet(TypeKind.BOOLEAN, TypeKind.SMALLINT, TypeKind.INTEGER);
 
   record Plan(RowLayout layout, TableShard shard, long floor, RecentTime recentTime) {
     /**
@@ -138,6 +143,9 @@ final class ResidencyPlanner {
     Set<Integer> columnIds = chooseColumns(timeId, floor.orElseThrow());
     columnIds.addAll(addedColumnIds);
     columnIds.add(shard.columnId());
+    if (!shard.isWhole()) {
+      columnIds.addAll(listNarrowColumnIds());
+    }
     RowLayout layout =
         new RowLayout(
             schema, columnIds, wideColumnIds, lookupId, timeId, chooseBits(lookupId, rowCount));
@@ -212,8 +220,17 @@ final class ResidencyPlanner {
       }
     }
     return 8 * recentFloors.length >= floors.length
-        ? OptionalLong.of(recentFloors[0])
+        ? OptionalLong.of(recentFloors[0] == Long.MAX_VALUE ? recentTime : recentFloors[0])
         : OptionalLong.empty();
+  }
+
+  /** They take a byte or two, while a shard's second load takes seconds. */
+  private List<Integer> listNarrowColumnIds() {
+    return schema.columns().stream()
+        .filter(column -> NARROW_TYPES.contains(column.type().kind()))
+        .limit(MAX_UNREAD_COLUMN_COUNT)
+        .map(Column::id)
+        .toList();
   }
 
   private long estimateRowCount(int timeId, long floor, long tableRowCount) {

@@ -119,7 +119,14 @@ public final class ResidentTables {
       return files.splitByRollup(rollup);
     }
     TableResidency residency = getOrCreateResidency(request.table());
-    residency.getDemand().recordViewScan(request.table(), ScanSample.of(request, request.table().getSchema()));
+    ScanSample sample = ScanSample.of(request, request.table().getSchema());
+    if (sample.timeColumnId() != 0 && readsOwnShard(request)) {
+      // A shard has too many uncompacted files to read for each lookup.
+      residency.getDemand().recordScan(request.table(), sample.withoutHistory());
+      residency.requestPlan();
+    } else {
+      residency.getDemand().recordViewScan(request.table(), sample);
+    }
  var _ = residency.awaitLoad(context, request);
     List<Scan> replacements = new ArrayList<>(1);
     return files

@@ -29,6 +29,11 @@ record ScanSample(BitSet columnIds, int lookupColumnId, int timeColumnId, long m
         columnIds, LookupColumns.findLookup(request.filter()).orElse(0), timeColumnId, minTime);
   }
 
+  /** Returns the sample of a scan that reads only the uncompacted commits, as a view does. */
+  ScanSample withoutHistory() {
+    return new ScanSample(columnIds, lookupColumnId, timeColumnId, Long.MAX_VALUE);
+  }
+
   /** Returns the highest floor on {@code columnId} that covers the scan. */
   long getRequiredFloor(int columnId) {
     return columnId == timeColumnId ? minTime : ResidentRows.NO_FLOOR;

@@ -180,7 +180,11 @@ final class TableDemand {
     return isDue;
   }
 
-  synchronized boolean hasChangedBetweenScans() {
+  synchronized boolean hasEnoughSamples() {
+ return samples.size() >= 2 * MIN_SCAN_COUNT;
+ }
+
+ synchronized boolean hasChangedBetweenScans() {
     return isEager || versionCount > 1;
   }
 

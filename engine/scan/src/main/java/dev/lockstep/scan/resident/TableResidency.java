@@ -59,8 +59,10 @@ final class TableResidency {
 
   private static final int TICKS_PER_SWEEP = 5;
 
-  /** The first scans of a large shard wait this long for others, which show what to load. */
-  private static final Duration SAMPLING_TIME = Duration.ofSeconds(1);
+  /** The first scans of a large shard wait up to 2 s for others, which show what to load. */
+  private static final Duration SAMPLING_STEP = Duration.ofMillis(100);
+
+  private static final int MAX_SAMPLING_STEP_COUNT = 20;
 
   /** The scans of a smaller table are cheap enough to run beside its load. */
   private static final long MIN_AWAITED_ROW_COUNT = 1 << 21;
@@ -323,7 +325,9 @@ final class TableResidency {
           .executor()
           .execute(
               () -> {
-                Uninterruptibles.sleepUninterruptibly(SAMPLING_TIME);
+                for (int step = 0; step < MAX_SAMPLING_STEP_COUNT && !demand.hasEnoughSamples(); step++) {
+                  Uninterruptibles.sleepUninterruptibly(SAMPLING_STEP);
+                }
                 runPlan();
               });
     }
@@ -379,14 +383,15 @@ final class TableResidency {
       }
     }
     if (demand.mayLoad()) {
-      if (isLargeShard(demand.getNewestTable())) {
-        loadingLayout = plan.layout();
+      boolean isLargeShard = isLargeShard(demand.getNewestTable());
+      if (isLargeShard) { loadingLayout = plan.layout();
         gate.close();
       }
       loadPermits.acquireUninterruptibly();
       long startNanos = environment.clock().getNanos();
       try {
-        loadTable(context, plan);
+        // While all scans wait, yielding would only give the core to their retries.
+        loadTable(isLargeShard && current == null ? new WriterContext(environment) : context, plan);
       } finally {
         loadPermits.release();
         demand.recordLoad(startNanos);
