@@ -383,15 +383,15 @@ final class TableResidency {
       }
     }
     if (demand.mayLoad()) {
-      boolean isLargeShard = isLargeShard(demand.getNewestTable());
-      if (isLargeShard) { loadingLayout = plan.layout();
+      if (isLargeShard(demand.getNewestTable())) { loadingLayout = plan.layout();
         gate.close();
       }
       loadPermits.acquireUninterruptibly();
       long startNanos = environment.clock().getNanos();
       try {
-        // While all scans wait, yielding would only give the core to their retries.
-        loadTable(isLargeShard && current == null ? new WriterContext(environment) : context, plan);
+        // A cold shard would yield its core only to statements that read the same files.
+ boolean isCold = current == null && environment.assignments().isSharded(demand.getNewestTable().getName());
+ loadTable(isCold ? new WriterContext(environment) : context, plan);
       } finally {
         loadPermits.release();
         demand.recordLoad(startNanos);
