@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Database;
 import dev.lockstep.duckdb.Execution;
@@ -41,6 +42,8 @@ record Components(
             config.diskCacheBytes(),
             config.decodedFileBytes() == 0 ? ResidentLimits.NONE : config.residentLimits(),
             clock);
+    scanner.setViewColumnLister(
+        schema -> schema.rollups().stream().flatMap(rollup -> RollupDefinition.decode(rollup).listSourceColumns(schema).stream()).distinct().toList());
     return new Components(
         config,
         clock,

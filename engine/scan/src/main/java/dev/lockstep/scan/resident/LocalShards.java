@@ -1,5 +1,8 @@
 package dev.lockstep.scan.resident;
 
+import java.util.List;
+import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.shard.ShardAssignment;
@@ -14,6 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalShards {
   private volatile Function<String, @Nullable ShardAssignment> finder = _ -> null;
+
+  private volatile Function<TableSchema, List<Column>> viewColumnLister = _ -> List.of();
+
+  /** {@code lister} returns the columns of a table that its materialized views read. */
+  public void setViewColumnLister(Function<TableSchema, List<Column>> lister) {
+    viewColumnLister = lister;
+  }
+
+  List<Column> listViewColumns(TableSchema schema) {
+    return viewColumnLister.apply(schema);
+  }
 
   /** {@code newFinder} maps a normalized dataset name to null unless it is sharded. */
   public void setFinder(Function<String, @Nullable ShardAssignment> newFinder) {

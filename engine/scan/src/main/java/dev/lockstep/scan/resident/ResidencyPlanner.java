@@ -76,8 +76,7 @@ final class ResidencyPlanner {
         return floor;
       }
       Column timeColumn = layout.getColumns().get(layout.getTimeColumn());
-      long period = RecentTime.convertDuration(ShardAssignment.RESIDENT_PERIOD, timeColumn);
-      return Math.min(floor, LongMath.saturatedSubtract(recentTime.getTime(), period));
+      return Math.min(floor, computePeriodStart(recentTime.getTime(), timeColumn));
     }
   }
 
@@ -220,8 +219,12 @@ final class ResidencyPlanner {
       }
     }
     return 8 * recentFloors.length >= floors.length
-        ? OptionalLong.of(recentFloors[0] == Long.MAX_VALUE ? recentTime : recentFloors[0])
+        ? OptionalLong.of(recentFloors[0] == Long.MAX_VALUE ? computePeriodStart(recentTime, schema.getColumn(timeId)) : recentFloors[0])
         : OptionalLong.empty();
+  }
+
+  private static long computePeriodStart(long recentTime, Column timeColumn) {
+    return LongMath.saturatedSubtract(recentTime, RecentTime.convertDuration(ShardAssignment.RESIDENT_PERIOD, timeColumn));
   }
 
   /** They take a byte or two, while a shard's second load takes seconds. */

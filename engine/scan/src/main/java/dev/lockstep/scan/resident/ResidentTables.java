@@ -57,7 +57,8 @@ public final class ResidentTables {
 
   private final ResidentEnvironment environment;
   private final BiFunction<ScanContext, ScanRequest, LiveRowScan> fileScanner;
-  private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
+  private final ShardPreloader preloader;
+ private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
   private final Map<Long, TableResidency> tablesById = new ConcurrentHashMap<>();
   private final Map<TableName, TableResidency> tablesByName = new ConcurrentHashMap<>();
   private final AtomicBoolean isEvicting = new AtomicBoolean();
@@ -94,6 +95,7 @@ public final class ResidentTables {
             new AtomicLong(),
             new AtomicLong(Long.MAX_VALUE));
     this.fileScanner = fileScanner;
+ this.preloader = new ShardPreloader(environment, this::streamResidencies, this::getOrCreateResidency);
     this.lastTickNanos = clock.getNanos();
   }
 
@@ -385,7 +387,10 @@ public final class ResidentTables {
 
   /** Applies the commits of the resident ones of {@code names} in the background. */
   public void followTables(Snapshot snapshot, Collection<TableName> names) {
-    List<TableResidency> changed = new ArrayList<>();
+    if (environment.limits().capacityBytes() > 0) {
+ preloader.offerTables(snapshot, names);
+ }
+ List<TableResidency> changed = new ArrayList<>();
     for (TableName name : names) {
       TableResidency residency = tablesByName.get(name);
       if (residency != null && residency.offerSnapshot(snapshot)) {

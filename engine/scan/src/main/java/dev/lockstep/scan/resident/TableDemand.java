@@ -53,6 +53,7 @@ final class TableDemand {
   private long lastScanNanos;
   private boolean isPlanning;
  private boolean hasPlanned;
+ private boolean isExpected;
   private long nextPlanNanos;
   private long planDelayNanos;
   private long nextLoadNanos;
@@ -178,6 +179,21 @@ final class TableDemand {
     hasPlanned = true;
     isPlanning |= isDue;
     return isDue;
+  }
+
+  /** Makes the table resident for scans like {@code sample}, before there is any. */
+  synchronized void expectScans(Table table, ScanSample sample) {
+    while (samples.size() < MIN_SCAN_COUNT) {
+      samples.add(sample);
+    }
+    isExpected = true;
+    versionCount = MIN_VERSION_COUNT;
+    lastScanNanos = clock.getNanos();
+    recordTable(table);
+  }
+
+  synchronized boolean isExpected() {
+    return isExpected;
   }
 
   synchronized boolean hasEnoughSamples() {

@@ -65,7 +65,7 @@ final class TableResidency {
   private static final int MAX_SAMPLING_STEP_COUNT = 20;
 
   /** The scans of a smaller table are cheap enough to run beside its load. */
-  private static final long MIN_AWAITED_ROW_COUNT = 1 << 21;
+  static final long MIN_AWAITED_ROW_COUNT = 1 << 21;
 
   private final ResidentEnvironment environment;
   private final TableDemand demand;
@@ -268,7 +268,7 @@ final class TableResidency {
    */
   boolean needsNewFiles() {
     return resident.get() != null
-        || demand.isScannedOften()
+        || demand.isScannedOften() || demand.isExpected()
         || !environment.assignments().isSharded(demand.getNewestTable().getName());
   }
 

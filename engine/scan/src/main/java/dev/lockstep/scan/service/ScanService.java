@@ -414,6 +414,11 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     localShards.setFinder(finder);
   }
 
+  /** See {@link LocalShards#setViewColumnLister}. */
+  public void setViewColumnLister(Function<TableSchema, List<Column>> lister) {
+    localShards.setViewColumnLister(lister);
+  }
+
   @Override
   public boolean applyShardAssignment(String dataset) {
     return residentTables.applyAssignment(dataset);
