@@ -1,5 +1,6 @@
 package dev.lockstep.query.engine;
 
+import dev.lockstep.scan.service.ViewColumns;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Database;
@@ -42,8 +43,11 @@ record Components(
             config.diskCacheBytes(),
             config.decodedFileBytes() == 0 ? ResidentLimits.NONE : config.residentLimits(),
             clock);
-    scanner.setViewColumnLister(
-        schema -> schema.rollups().stream().flatMap(rollup -> RollupDefinition.decode(rollup).listSourceColumns(schema).stream()).distinct().toList());
+    scanner.setViewDecoder(
+        (rollup, schema) -> {
+          RollupDefinition definition = RollupDefinition.decode(rollup);
+          return new ViewColumns(definition.listSourceColumns(schema), definition.getSchema());
+        });
     return new Components(
         config,
         clock,

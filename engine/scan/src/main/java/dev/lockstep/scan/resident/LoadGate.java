@@ -23,7 +23,11 @@ final class LoadGate {
     }
   }
 
-  synchronized void open() {
+  boolean isClosed() {
+ return !opening.isDone();
+ }
+
+ synchronized void open() {
     opening.complete(true);
   }
 

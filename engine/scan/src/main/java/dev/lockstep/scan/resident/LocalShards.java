@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
 public final class LocalShards {
   private volatile Function<String, @Nullable ShardAssignment> finder = _ -> null;
 
-  private volatile Function<TableSchema, List<Column>> viewColumnLister = _ -> List.of();
+  private final Function<Table, List<Column>> viewPreparer;
 
-  /** {@code lister} returns the columns of a table that its materialized views read. */
-  public void setViewColumnLister(Function<TableSchema, List<Column>> lister) {
-    viewColumnLister = lister;
+  /**
+   * {@code viewPreparer} makes the node follow the partial aggregates of a table's materialized
+   * views, and returns the columns that they read.
+   */
+  public LocalShards(Function<Table, List<Column>> viewPreparer) {
+    this.viewPreparer = viewPreparer;
   }
 
-  List<Column> listViewColumns(TableSchema schema) {
-    return viewColumnLister.apply(schema);
+  List<Column> prepareViews(Table table) {
+    return viewPreparer.apply(table);
   }
 
   /** {@code newFinder} maps a normalized dataset name to null unless it is sharded. */

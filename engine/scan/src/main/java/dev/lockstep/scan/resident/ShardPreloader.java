@@ -75,7 +75,7 @@ final class ShardPreloader {
                   .map(residency -> residency.getDemand().getNewestTable().getName()))
           .flatMap(name -> snapshot.findTable(name).stream())
           .max(Comparator.comparingLong(ShardPreloader::countRows))
-          .filter(table -> countRows(table) >= TableResidency.MIN_AWAITED_ROW_COUNT)
+          .filter(TableResidency::isLarge)
           .ifPresent(this::preloadTable);
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(ShardPreloader.class).debug("cannot read dataset={}", dataset, e);
@@ -88,10 +88,13 @@ final class ShardPreloader {
 
   private void preloadTable(Table table) {
     TableShard shard = environment.assignments().findShard(table);
-    TableSchema schema = table.getSchema();
-    List<Column> columns = environment.assignments().listViewColumns(schema);
+    
+    if (shard.isWhole() || shard.isEmpty()) {
+ return;
+ }
+ List<Column> columns = environment.assignments().prepareViews(table);
     Column time = columns.stream().filter(RecentTime::isTimeColumn).findFirst().orElse(null);
-    if (!shard.isWhole() && !shard.isEmpty() && time != null) {
+    if (time != null) {
       BitSet columnIds = new BitSet();
       columns.forEach(column -> columnIds.set(column.id()));
       TableResidency residency = residencyOpener.apply(table);

@@ -65,9 +65,12 @@ final class TableResidency {
   private static final int MAX_SAMPLING_STEP_COUNT = 20;
 
   /** The scans of a smaller table are cheap enough to run beside its load. */
-  static final long MIN_AWAITED_ROW_COUNT = 1 << 21;
+  private static final long MIN_LARGE_ROW_COUNT = 1 << 21;
 
-  private final ResidentEnvironment environment;
+  /** With this many uncompacted files, the scans of any table are costly. */
+ private static final int MIN_AWAITED_BACKLOG = 32;
+
+ private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
  private final LoadGate gate = new LoadGate();
@@ -319,13 +322,14 @@ final class TableResidency {
           && !current.getLayout().containsColumns(request)
           && gate.waitUntilOpen(context);
     }
-    if (demand.needsFirstPlan() && isLargeShard(request.table()) && demand.tryStartFirstPlan()) {
+    if (demand.needsFirstPlan() && isLoadAwaited(request.table()) && demand.tryStartFirstPlan()) {
       gate.close();
+      int stepCount = isLarge(request.table()) ? MAX_SAMPLING_STEP_COUNT : 0;
       environment
           .executor()
           .execute(
               () -> {
-                for (int step = 0; step < MAX_SAMPLING_STEP_COUNT && !demand.hasEnoughSamples(); step++) {
+                for (int step = 0; step < stepCount && !demand.hasEnoughSamples(); step++) {
                   Uninterruptibles.sleepUninterruptibly(SAMPLING_STEP);
                 }
                 runPlan();
@@ -334,10 +338,14 @@ final class TableResidency {
     return gate.waitUntilOpen(context);
   }
 
-  private boolean isLargeShard(Table table) {
+  private boolean isLoadAwaited(Table table) {
     return !environment.limits().isEager()
-        && !environment.assignments().findShard(table).isWhole()
-        && table.findSummary().map(EntrySummary::rowCount).orElse(0L) >= MIN_AWAITED_ROW_COUNT;
+        && environment.assignments().isSharded(table.getName())
+        && (table.getBacklog() >= MIN_AWAITED_BACKLOG || isLarge(table));
+  }
+
+  static boolean isLarge(Table table) {
+    return table.findSummary().map(EntrySummary::rowCount).orElse(0L) >= MIN_LARGE_ROW_COUNT;
   }
 
   /** Adapts the resident rows to the recent scans, if that is due. */
@@ -351,7 +359,7 @@ final class TableResidency {
   private void runPlan() {
     try {
       ResidentTable current = resident.get();
-      if (current == null && !(demand.mayLoad() && demand.hasChangedBetweenScans() && needsNewFiles())) {
+      if (current == null && !(demand.mayLoad() && demand.hasChangedBetweenScans() && (gate.isClosed() || needsNewFiles()))) {
         return;
       }
       ScanContext context = environment.contexts().get();
@@ -383,7 +391,7 @@ final class TableResidency {
       }
     }
     if (demand.mayLoad()) {
-      if (isLargeShard(demand.getNewestTable())) { loadingLayout = plan.layout();
+      if (isLoadAwaited(demand.getNewestTable())) { loadingLayout = plan.layout();
         gate.close();
       }
       loadPermits.acquireUninterruptibly();

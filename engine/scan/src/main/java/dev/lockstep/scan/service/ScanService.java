@@ -1,5 +1,7 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.format.schema.Rollup;
+import java.util.function.BiFunction;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -80,7 +82,8 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   private final CachedPartials cachedPartials;
   private final ResidentTables residentTables;
   private final FragmentScans fragmentScans;
-  private final LocalShards localShards = new LocalShards();
+  private final LocalShards localShards = new LocalShards(this::prepareViews);
+ private volatile @Nullable BiFunction<Rollup, TableSchema, ViewColumns> viewDecoder;
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
@@ -193,7 +196,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     LiveRowScan scan = new LiveRowScan(context, view, request);
     scan.setRollupListener(
         (rollup, cacheableFiles) -> {
-          watch.recordRollup(rollup);
+          watch.recordRollup(rollup.rollupId(), rollup.schema());
           cachedPartials.startAggregation(cacheableFiles, rollup);
         });
     return scan;
@@ -414,9 +417,25 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     localShards.setFinder(finder);
   }
 
-  /** See {@link LocalShards#setViewColumnLister}. */
-  public void setViewColumnLister(Function<TableSchema, List<Column>> lister) {
-    localShards.setViewColumnLister(lister);
+  /** Lets a shard prepare materialized views before their first query. */
+  public void setViewDecoder(BiFunction<Rollup, TableSchema, ViewColumns> decoder) {
+    viewDecoder = decoder;
+  }
+
+  private List<Column> prepareViews(Table table) {
+    BiFunction<Rollup, TableSchema, ViewColumns> decoder = viewDecoder;
+    if (decoder == null || table.getSchema().rollups().isEmpty()) {
+      return List.of();
+    }
+    TableWatch watch = watchTable(table);
+    Set<Column> columns = new LinkedHashSet<>();
+    for (Rollup rollup : table.getSchema().rollups()) {
+      ViewColumns view = decoder.apply(rollup, table.getSchema());
+      watch.recordScan(ScanRequest.of(table, view.sourceColumns(), Filter.all()));
+      watch.recordRollup(rollup.id(), view.groupSchema());
+      columns.addAll(view.sourceColumns());
+    }
+    return List.copyOf(columns);
   }
 
   @Override

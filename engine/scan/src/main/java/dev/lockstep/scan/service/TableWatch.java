@@ -147,8 +147,7 @@ final class TableWatch {
     return !clock.hasElapsed(lastNewFileReadNanos, NEW_FILE_READ_PERIOD);
   }
 
-  void recordRollup(RollupRequest rollup) {
-    if (rollupUses.put(rollup.rollupId(), new RollupUse(rollup.schema(), lastUseNanos)) == null) {
+  void recordRollup(long rollupId, TableSchema groupSchema) { if (rollupUses.put(rollupId, new RollupUse(groupSchema, lastUseNanos)) == null) {
       hasNewColumns.set(true);
     }
   }
