@@ -169,7 +169,7 @@ class RandomResidentTest extends ResidentTestBase {
     assertThat(resident.getResidentBytes()).isZero();
   }
 
-  /** Compares the rows that are read beside the partial aggregates. */
+  /** Compares the partial aggregates, and the rows that are read beside them. */
   private void checkViewScan(Table table) {
     Filter times = random.nextBoolean() ? Filter.all() : selectTimesFrom(now - 500 * MINUTE);
     Filter filter = Filter.and(List.of(selectRandomTenant(), times));
@@ -180,16 +180,20 @@ class RandomResidentTest extends ResidentTestBase {
             ROLLUP.id(),
             schema,
             Set.of(TENANT),
-            List.of(),
+            request.columns(),
             filter,
             (_, _, _) -> Optional.empty(),
             false);
-    Function<ScanService, Optional<Multiset<List<Object>>>> reader =
+    Function<ScanService, Optional<List<Multiset<List<Object>>>>> reader =
         service ->
             service
                 .openScan(this, request)
                 .splitByRollup(rollup)
-                .map(split -> HashMultiset.create(readRows(split.rows())));
+                .map(
+                    split ->
+                        List.of(
+                            HashMultiset.create(readRows(split.rows())),
+                            HashMultiset.create(readRows(split.groups()))));
     assertThat(reader.apply(resident)).isEqualTo(reader.apply(scanner));
   }
 
@@ -217,7 +221,8 @@ class RandomResidentTest extends ResidentTestBase {
       }
     }
     if (!rows.isEmpty()) {
-      DataFile groups = history.stageFile(columns, rows.subList(0, 1), 1);
+      DataFile groups =
+          history.stageFile(columns, assignment == null ? rows.subList(0, 1) : rows, 1_000);
       DataFile output =
           history
               .stageFile(columns, rows, 1_000)

@@ -1,16 +1,16 @@
 package dev.lockstep.query.engine;
 
-import dev.lockstep.scan.service.ViewColumns;
-import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Database;
 import dev.lockstep.duckdb.Execution;
+import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
+import dev.lockstep.scan.service.ViewColumns;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;

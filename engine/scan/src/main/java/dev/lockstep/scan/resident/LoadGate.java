@@ -24,10 +24,10 @@ final class LoadGate {
   }
 
   boolean isClosed() {
- return !opening.isDone();
- }
+    return !opening.isDone();
+  }
 
- synchronized void open() {
+  synchronized void open() {
     opening.complete(true);
   }
 

@@ -1,13 +1,12 @@
 package dev.lockstep.scan.resident;
 
-import java.util.List;
 import dev.lockstep.format.schema.Column;
-import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.shard.ShardAssignment;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.Table;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,17 @@
 package dev.lockstep.scan.resident;
 
-import com.google.common.collect.Sets;
-import com.google.common.collect.ImmutableSet;
-import dev.lockstep.format.schema.TypeKind;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.shard.ShardAssignment;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.EntrySummary;
@@ -64,7 +64,8 @@ final class ResidencyPlanner {
   private static final int UNIQUE_KEYS_PER_PARTITION = 256;
   private static final int TIME_SAMPLE_COUNT = 15;
   private static final int MAX_UNREAD_COLUMN_COUNT = 3;
-  private static final ImmutableSet<TypeKind> NARROW_TYPES = Sets.immutableEnumSet(TypeKind.BOOLEAN, TypeKind.SMALLINT, TypeKind.INTEGER);
+  private static final ImmutableSet<TypeKind> NARROW_TYPES =
+      Sets.immutableEnumSet(TypeKind.BOOLEAN, TypeKind.SMALLINT, TypeKind.INTEGER);
 
   record Plan(RowLayout layout, TableShard shard, long floor, RecentTime recentTime) {
     /**
@@ -219,12 +220,16 @@ final class ResidencyPlanner {
       }
     }
     return 8 * recentFloors.length >= floors.length
-        ? OptionalLong.of(recentFloors[0] == Long.MAX_VALUE ? computePeriodStart(recentTime, schema.getColumn(timeId)) : recentFloors[0])
+        ? OptionalLong.of(
+            recentFloors[0] == Long.MAX_VALUE
+                ? computePeriodStart(recentTime, schema.getColumn(timeId))
+                : recentFloors[0])
         : OptionalLong.empty();
   }
 
   private static long computePeriodStart(long recentTime, Column timeColumn) {
-    return LongMath.saturatedSubtract(recentTime, RecentTime.convertDuration(ShardAssignment.RESIDENT_PERIOD, timeColumn));
+    return LongMath.saturatedSubtract(
+        recentTime, RecentTime.convertDuration(ShardAssignment.RESIDENT_PERIOD, timeColumn));
   }
 
   /** They take a byte or two, while a shard's second load takes seconds. */

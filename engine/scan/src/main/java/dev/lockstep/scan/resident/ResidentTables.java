@@ -58,7 +58,7 @@ public final class ResidentTables {
   private final ResidentEnvironment environment;
   private final BiFunction<ScanContext, ScanRequest, LiveRowScan> fileScanner;
   private final ShardPreloader preloader;
- private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
+  private final Semaphore loadPermits = new Semaphore(MAX_CONCURRENT_LOADS);
   private final Map<Long, TableResidency> tablesById = new ConcurrentHashMap<>();
   private final Map<TableName, TableResidency> tablesByName = new ConcurrentHashMap<>();
   private final AtomicBoolean isEvicting = new AtomicBoolean();
@@ -95,7 +95,8 @@ public final class ResidentTables {
             new AtomicLong(),
             new AtomicLong(Long.MAX_VALUE));
     this.fileScanner = fileScanner;
- this.preloader = new ShardPreloader(environment, this::streamResidencies, this::getOrCreateResidency);
+    this.preloader =
+        new ShardPreloader(environment, this::streamResidencies, this::getOrCreateResidency);
     this.lastTickNanos = clock.getNanos();
   }
 
@@ -129,7 +130,7 @@ public final class ResidentTables {
     } else {
       residency.getDemand().recordViewScan(request.table(), sample);
     }
- var _ = residency.awaitLoad(context, request);
+    var _ = residency.awaitLoad(context, request);
     List<Scan> replacements = new ArrayList<>(1);
     return files
         .splitByRollup(
@@ -255,9 +256,7 @@ public final class ResidentTables {
   private static @Nullable ResidentTable findTableWithColumns(
       TableResidency residency, ScanRequest request) {
     ResidentTable resident = residency.findResident();
-    return resident != null && resident.getLayout().containsColumns(request)
-        ? resident
-        : null;
+    return resident != null && resident.getLayout().containsColumns(request) ? resident : null;
   }
 
   /** Returns the range of {@code request} at an applied version, or null. It may block. */
@@ -388,9 +387,9 @@ public final class ResidentTables {
   /** Applies the commits of the resident ones of {@code names} in the background. */
   public void followTables(Snapshot snapshot, Collection<TableName> names) {
     if (environment.limits().capacityBytes() > 0) {
- preloader.offerTables(snapshot, names);
- }
- List<TableResidency> changed = new ArrayList<>();
+      preloader.offerTables(snapshot, names);
+    }
+    List<TableResidency> changed = new ArrayList<>();
     for (TableName name : names) {
       TableResidency residency = tablesByName.get(name);
       if (residency != null && residency.offerSnapshot(snapshot)) {

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.resident;
 
-import dev.lockstep.scan.ScanRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -8,6 +7,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -166,10 +166,10 @@ final class RowLayout {
   }
 
   boolean containsColumns(ScanRequest request) {
- return containsColumns(request.columns()) && containsColumns(request.filter());
- }
+    return containsColumns(request.columns()) && containsColumns(request.filter());
+  }
 
- boolean containsColumns(Filter filter) {
+  boolean containsColumns(Filter filter) {
     boolean[] lacksColumn = {false};
     filter.visitColumnIds(columnId -> lacksColumn[0] |= findColumn(columnId) == NONE);
     return !lacksColumn[0];

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.Table;
@@ -88,11 +87,11 @@ final class ShardPreloader {
 
   private void preloadTable(Table table) {
     TableShard shard = environment.assignments().findShard(table);
-    
+
     if (shard.isWhole() || shard.isEmpty()) {
- return;
- }
- List<Column> columns = environment.assignments().prepareViews(table);
+      return;
+    }
+    List<Column> columns = environment.assignments().prepareViews(table);
     Column time = columns.stream().filter(RecentTime::isTimeColumn).findFirst().orElse(null);
     if (time != null) {
       BitSet columnIds = new BitSet();
@@ -100,7 +99,8 @@ final class ShardPreloader {
       TableResidency residency = residencyOpener.apply(table);
       residency
           .getDemand()
-          .expectScans(table, new ScanSample(columnIds, shard.columnId(), time.id(), 0).withoutHistory());
+          .expectScans(
+              table, new ScanSample(columnIds, shard.columnId(), time.id(), 0).withoutHistory());
       residency.requestPlan();
     }
   }

@@ -36,9 +36,9 @@ final class TableDemand {
   private static final int RATE_TICK_COUNT = 60;
 
   /** So many recent scans are rarely one statement. */
- private static final int MIN_AWAITING_SCAN_COUNT = 3;
+  private static final int MIN_AWAITING_SCAN_COUNT = 3;
 
- /** See {@link #isScannedOften}. */
+  /** See {@link #isScannedOften}. */
   private static final int MIN_FREQUENT_SCAN_COUNT = 5;
 
   private final MonotonicClock clock;
@@ -52,8 +52,8 @@ final class TableDemand {
   private double recentScanCount;
   private long lastScanNanos;
   private boolean isPlanning;
- private boolean hasPlanned;
- private boolean isExpected;
+  private boolean hasPlanned;
+  private boolean isExpected;
   private long nextPlanNanos;
   private long planDelayNanos;
   private long nextLoadNanos;
@@ -75,7 +75,8 @@ final class TableDemand {
     samples.add(sample);
     recentScanCount++;
     lastScanNanos = clock.getNanos();
-    recordVersion(table); }
+    recordVersion(table);
+  }
 
   private void recordVersion(Table table) {
     if (table.getContentVersion() > newestTable.getContentVersion()) {
@@ -86,7 +87,7 @@ final class TableDemand {
 
   /** A lookup that a materialized view answers affects only the columns. */
   synchronized void recordViewScan(Table table, ScanSample sample) {
- recordVersion(table);
+    recordVersion(table);
     if (viewSamples.size() == MAX_SAMPLE_COUNT) {
       viewSamples.remove();
     }
@@ -142,7 +143,7 @@ final class TableDemand {
   synchronized void recordReassignment() {
     nextPlanNanos = clock.getNanos();
     nextLoadNanos = nextPlanNanos;
- hasPlanned = false;
+    hasPlanned = false;
     planDelayNanos = 0;
     loadDelayNanos = 0;
   }
@@ -197,10 +198,10 @@ final class TableDemand {
   }
 
   synchronized boolean hasEnoughSamples() {
- return samples.size() >= 2 * MIN_SCAN_COUNT;
- }
+    return samples.size() >= 2 * MIN_SCAN_COUNT;
+  }
 
- synchronized boolean hasChangedBetweenScans() {
+  synchronized boolean hasChangedBetweenScans() {
     return isEager || versionCount > 1;
   }
 

@@ -1,14 +1,14 @@
 package dev.lockstep.scan.resident;
 
-import dev.lockstep.format.table.EntrySummary;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.shard.TableShard;
+import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.scan.Scan;
@@ -68,12 +68,12 @@ final class TableResidency {
   private static final long MIN_LARGE_ROW_COUNT = 1 << 21;
 
   /** With this many uncompacted files, the scans of any table are costly. */
- private static final int MIN_AWAITED_BACKLOG = 32;
+  private static final int MIN_AWAITED_BACKLOG = 32;
 
- private final ResidentEnvironment environment;
+  private final ResidentEnvironment environment;
   private final TableDemand demand;
   private final Semaphore loadPermits;
- private final LoadGate gate = new LoadGate();
+  private final LoadGate gate = new LoadGate();
   private final DoublePredicate evictor;
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
@@ -84,7 +84,7 @@ final class TableResidency {
 
   private volatile TableShard assignedShard;
   private volatile @Nullable RowLayout loadingLayout;
- private volatile long loadNanos;
+  private volatile long loadNanos;
   private volatile boolean isClosed;
   private long tickCount;
 
@@ -271,7 +271,8 @@ final class TableResidency {
    */
   boolean needsNewFiles() {
     return resident.get() != null
-        || demand.isScannedOften() || demand.isExpected()
+        || demand.isScannedOften()
+        || demand.isExpected()
         || !environment.assignments().isSharded(demand.getNewestTable().getName());
   }
 
@@ -359,7 +360,10 @@ final class TableResidency {
   private void runPlan() {
     try {
       ResidentTable current = resident.get();
-      if (current == null && !(demand.mayLoad() && demand.hasChangedBetweenScans() && (gate.isClosed() || needsNewFiles()))) {
+      if (current == null
+          && !(demand.mayLoad()
+              && demand.hasChangedBetweenScans()
+              && (gate.isClosed() || needsNewFiles()))) {
         return;
       }
       ScanContext context = environment.contexts().get();
@@ -375,7 +379,10 @@ final class TableResidency {
     } catch (RuntimeException e) {
       LOG.debug("table={} was not loaded", demand.getNewestTable().getName(), e);
       demand.recordFailure(e);
-    } finally { loadingLayout = null; gate.open(); demand.finishPlan();
+    } finally {
+      loadingLayout = null;
+      gate.open();
+      demand.finishPlan();
     }
   }
 
@@ -391,15 +398,18 @@ final class TableResidency {
       }
     }
     if (demand.mayLoad()) {
-      if (isLoadAwaited(demand.getNewestTable())) { loadingLayout = plan.layout();
+      if (isLoadAwaited(demand.getNewestTable())) {
+        loadingLayout = plan.layout();
         gate.close();
       }
       loadPermits.acquireUninterruptibly();
       long startNanos = environment.clock().getNanos();
       try {
         // A cold shard would yield its core only to statements that read the same files.
- boolean isCold = current == null && environment.assignments().isSharded(demand.getNewestTable().getName());
- loadTable(isCold ? new WriterContext(environment) : context, plan);
+        boolean isCold =
+            current == null
+                && environment.assignments().isSharded(demand.getNewestTable().getName());
+        loadTable(isCold ? new WriterContext(environment) : context, plan);
       } finally {
         loadPermits.release();
         demand.recordLoad(startNanos);

@@ -1,7 +1,5 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.format.schema.Rollup;
-import java.util.function.BiFunction;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -13,6 +11,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.shard.ShardAssignment;
@@ -59,6 +58,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -83,7 +83,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   private final ResidentTables residentTables;
   private final FragmentScans fragmentScans;
   private final LocalShards localShards = new LocalShards(this::prepareViews);
- private volatile @Nullable BiFunction<Rollup, TableSchema, ViewColumns> viewDecoder;
+  private volatile @Nullable BiFunction<Rollup, TableSchema, ViewColumns> viewDecoder;
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();

@@ -241,6 +241,12 @@ final class TablePreparer {
         decodedFiles, view.getSchema(), columns, segment -> decodeSegment(segment, columns));
     partialsBySchema.forEach(
         (schema, partials) -> {
+          if (!shard.isWhole()) {
+            partials.removeIf(
+                partial ->
+                    view.getShardPartials()
+                        .tryCacheGroups(context, view, schema, partial.getFile(), shard));
+          }
           List<ColumnRef> groupColumns = ColumnRef.of(schema.columns());
           visitSegments(
               partials,

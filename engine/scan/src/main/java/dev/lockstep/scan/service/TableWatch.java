@@ -8,7 +8,6 @@ import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.scan.RollupRequest;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.resident.LocalShards;
@@ -147,7 +146,8 @@ final class TableWatch {
     return !clock.hasElapsed(lastNewFileReadNanos, NEW_FILE_READ_PERIOD);
   }
 
-  void recordRollup(long rollupId, TableSchema groupSchema) { if (rollupUses.put(rollupId, new RollupUse(groupSchema, lastUseNanos)) == null) {
+  void recordRollup(long rollupId, TableSchema groupSchema) {
+    if (rollupUses.put(rollupId, new RollupUse(groupSchema, lastUseNanos)) == null) {
       hasNewColumns.set(true);
     }
   }

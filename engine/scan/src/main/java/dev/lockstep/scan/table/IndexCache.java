@@ -39,10 +39,12 @@ public final class IndexCache {
   private final FileStore store;
   private final SlotMap<NodeKey, IndexNode> nodes;
   private final StoredVectors storedVectors;
+  private final ShardPartials shardPartials;
   private final SlotMap<Long, RecentKeys> recentKeysByTableId;
 
   public IndexCache(FileStore store) {
     this.store = store;
+    this.shardPartials = new ShardPartials(store);
     this.nodes = new SlotMap<>(store.getMemoryBudget());
     this.storedVectors = new StoredVectors(store.getMemoryBudget());
     this.recentKeysByTableId = new SlotMap<>(store.getMemoryBudget());
@@ -50,6 +52,10 @@ public final class IndexCache {
 
   CacheSlot<RecentKeys> getRecentKeysSlot(long tableId) {
     return recentKeysByTableId.getSlot(tableId);
+  }
+
+  ShardPartials getShardPartials() {
+    return shardPartials;
   }
 
   StoredVectors getStoredVectors() {

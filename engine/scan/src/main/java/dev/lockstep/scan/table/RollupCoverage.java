@@ -81,9 +81,10 @@ final class RollupCoverage {
       return false;
     }
     PartialAggregate partial = file.getFile().findPartial(rollup.rollupId()).orElseThrow();
+    FileHandle shardGroups = view.getShardPartials().findGroups(groups.getFile(), rollup.filter());
     return tryAddGroups(
         file,
-        groups,
+        shardGroups == null ? groups : file.replaceFile(shardGroups, partial.objectVersion()),
         Collections2.filter(listChanges(file), change -> !partial.hasApplied(change.getEntry())));
   }
 

@@ -91,6 +91,10 @@ public final class TableView {
     return exclusion;
   }
 
+  public ShardPartials getShardPartials() {
+    return index.getShardPartials();
+  }
+
   public Table getTable() {
     return table;
   }
