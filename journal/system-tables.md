@@ -49,3 +49,12 @@ What looking at it under load changed:
 The chart passes settings as flags, because a misspelled variable would be ignored. It turns off service links: a Service named `lockstep` would define `LOCKSTEP_PORT`. It never bootstraps the catalog, since that would turn lost disks into an empty warehouse.
 
 `promtool`'s tests found that the first rule for stalled tables fired for any table ten minutes after its creation. Prometheus 2.42 returned data for all 26 expressions of the dashboard from the cluster above. Grafana, a container engine, Kubernetes and hadolint were not available.
+
+The container file's steps were run by hand: `lockstep prepare` as root took 52 s on two cores, and user 10001 then ran a cluster from the read-only installation.
+
+## Dumps
+
+The node renders the DDL, in `information_schema.definitions`, so that one statement reads one version and `SHOW CREATE TABLE` shares the code. A view's order comes from the names that it resolves to.
+A view that no longer binds is commented out: created again, it would fail the script or take another meaning.
+
+2,040 tables, 600 views and 60 policies took 19 s to dump from nodes that had just started on two busy cores, and 5 s the second time, both with the CLI's start. Replaying the script took 30 s, and its dump was identical.
