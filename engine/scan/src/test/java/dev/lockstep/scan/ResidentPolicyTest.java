@@ -6,9 +6,14 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.shard.KeyRange;
+import dev.lockstep.format.shard.KeyRanges;
+import dev.lockstep.format.shard.ShardAssignment;
+import dev.lockstep.format.shard.ShardKey;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanCounters.Counter;
+import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.resident.ResidentLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -202,6 +207,42 @@ class ResidentPolicyTest extends ResidentTestBase {
     awaitBackgroundWork(resident);
     assertThat(checkScan(createPanel(5, ID))).isTrue();
     assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
+  }
+
+  @Test
+  void makesTheScansOfAColdShardWaitForItsLoad() {
+    assignUpperTenants();
+    for (int index = 0; index < 40; index++) {
+      commitRows(2, now);
+    }
+    List<Boolean> residentScans = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      commitRows(2, now);
+      residentScans.add(checkScan(createPanel(5, ID)));
+    }
+
+    assertThat(residentScans).startsWith(false).endsWith(true);
+    assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
+  }
+
+  @Test
+  void waitsForTheFollowerOfAShardThatIsFarBehind() {
+    assignUpperTenants();
+    runDashboard(10, 40, 5);
+    for (int index = 0; index < 300; index++) {
+      commitRows(2, now);
+    }
+
+    assertThat(checkScan(createPanel(5, ID))).isTrue();
+    assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
+  }
+
+  private void assignUpperTenants() {
+    KeyRange range = KeyRange.divideAt(List.of(DecodedColumn.encodeValue(createKey(1)))).getLast();
+    ShardAssignment assignment =
+        new ShardAssignment(
+            new ShardKey("tenant", ShardKey.Kind.INTEGER), new KeyRanges(List.of(range)), 0.75);
+    resident.setShardFinder(_ -> assignment);
   }
 
   @Test

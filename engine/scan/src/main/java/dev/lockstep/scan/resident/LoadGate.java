@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Makes the scans of a shard wait for its load. Each would otherwise read many of the same files,
- * and together they would leave the load no CPU time. See journal/shards.md. Thread-safe.
+ * Makes the scans of a shard wait while it loads rows. Each would otherwise read many of the same
+ * files, and together they would leave the load no CPU time. See journal/shards.md. Thread-safe.
  */
 final class LoadGate {
   /** Afterwards, scans read the files. */

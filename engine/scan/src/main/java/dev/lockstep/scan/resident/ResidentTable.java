@@ -121,6 +121,15 @@ final class ResidentTable {
     return table.getContentVersion() <= appliedVersion;
   }
 
+  /** Returns whether more than {@code commitCount} commits of {@code table} are not applied. */
+  boolean isBehind(Table table, int commitCount) {
+    try {
+      return table.listChangeLinks(appliedVersion, commitCount).isEmpty();
+    } catch (RuntimeException _) {
+      return true; // An unapplied manifest has expired, which ends this table.
+    }
+  }
+
   /** Call it before other threads have this table. {@code listener} runs after each buffer. */
   void loadRows(ScanContext context, BatchSource source, Runnable listener) {
     try (Workspace workspace = Workspace.open()) {

@@ -37,6 +37,9 @@ final class TableResidency {
   private static final ResidentTable.GapLimit STATEMENT_GAP =
       new ResidentTable.GapLimit(256, 1 << 21, Duration.ofSeconds(1));
 
+  /** On a shard, it leaves more commits than this to the follower. */
+  private static final int MAX_SHARD_STATEMENT_COMMITS = 16;
+
   /** Beyond this, a new load costs less. */
   private static final ResidentTable.GapLimit BACKGROUND_GAP =
       new ResidentTable.GapLimit(1 << 13, 1 << 25, Duration.ofMinutes(1));
@@ -74,6 +77,7 @@ final class TableResidency {
   private final TableDemand demand;
   private final Semaphore loadPermits;
   private final LoadGate gate = new LoadGate();
+  private final LoadGate followerGate = new LoadGate();
   private final DoublePredicate evictor;
   private final AtomicReference<@Nullable ResidentTable> resident = new AtomicReference<>();
   private final AtomicBoolean isFollowing = new AtomicBoolean();
@@ -136,7 +140,7 @@ final class TableResidency {
   OptionalLong findReadVersion(ScanContext context, ResidentTable current, ScanRequest request) {
     Table table = request.table();
     long version = table.getContentVersion();
-    if (current.hasApplied(table)) {
+    if (current.hasApplied(table) || awaitCatchUp(context, current, table)) {
       return OptionalLong.of(version);
     }
     OptionalLong found = OptionalLong.empty();
@@ -158,6 +162,27 @@ final class TableResidency {
       environment.executor().execute(() -> followCommits(/* mayWait= */ true));
     }
     return found;
+  }
+
+  /**
+   * Waits for the follower of a shard that has fallen behind, and returns whether it has applied
+   * {@code table}. Reading the files instead would keep it behind.
+   */
+  private boolean awaitCatchUp(ScanContext context, ResidentTable current, Table table) {
+    if (environment.limits().isEager()
+        || !environment.assignments().isSharded(table.getName())
+        || !current.isBehind(table, MAX_SHARD_STATEMENT_COMMITS)) {
+      return false;
+    }
+    // The running pass may have begun before the statement's version existed.
+    for (int pass = 0; pass < 2 && !current.hasApplied(table); pass++) {
+      followerGate.close();
+      if (isFollowing.compareAndSet(false, true)) {
+        environment.executor().execute(() -> followCommits(/* mayWait= */ true));
+      }
+      var _ = followerGate.waitUntilOpen(context);
+    }
+    return current.hasApplied(table);
   }
 
   /**
@@ -197,6 +222,7 @@ final class TableResidency {
         }
       }
       isFollowing.set(false);
+      followerGate.open();
     } while (unreadSnapshot.get() != null && isFollowing.compareAndSet(false, true));
   }
 
