@@ -40,3 +40,13 @@ The note is in memory, and holds only if its member has not run since. Every oth
 The first design compared the holder's epoch, but a follower can return to the same epoch. It also let the holder wait for its election before it took the note, which a frozen holder could have done after the member's next start.
 
 For a crash, removing the lost member beforehand is the safe way. That works with two of three.
+
+## Measurements
+
+Single runs with 15 processes on three cores, 23 queries and 8 commits a second. No request failed.
+
+| Change | Longest gap between commits |
+|---|--:|
+| From three members to five and back, without the leader; each command took 5 to 7 s | 1.8 s |
+| A lost zone with the sequencer | 3.5 s |
+| A lost zone, then SIGTERM and a restart of another member | 6.8 s |

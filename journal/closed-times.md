@@ -22,3 +22,7 @@ A record says that version V was still the latest at time C. Its transaction che
 
 A timestamp in a version that the node has not resolved before costs one linearizable read of the catalog.
 Like a tag, the record is outside `Head`. Nodes copy it to the store within 3 s of the next version. A catalog that is lost before then forgets it, and that timestamp then selects the delayed commit.
+
+## Measurements
+
+With the store down for 120 s, all 2,748 warm reads were answered. The 107 of the current timestamp had a p50 of 175 ms, and three in the first 4 s took 1.2 s.

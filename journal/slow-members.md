@@ -26,6 +26,22 @@ The peers' delay comes from only the last 7. With all 15, a simulated cluster of
 
 ZooKeeper elects the member with the latest transaction, which is the old leader. So a leader that has resigned stays out of the election for 3 s. It then disconnects its clients, or a third of the sequencers would still write through it.
 
+## Measurements
+
+Fifteen processes on three shared cores, with 23 queries and 8 commits a second, which is far below the reference load. Each row is one run. Without a fault, the p99 was 22 to 38 ms for queries and 105 to 163 for commits.
+
+| Fault | Detected after | p99 in ms, 10 to 20 s after its start for queries, 15 to 25 s for commits |
+|---|--:|--:|
+| A query node behind 200 ms | 5 s | Queries: 47 |
+| A query node that runs a tenth of the time | | Queries: 21 |
+| The sequencer behind 80 ms | 6 s | Commits: 143 |
+| The sequencer runs a tenth of the time, two runs | 6 s | Commits: 158 and 262 |
+| The catalog leader behind 200 ms | 5 s | Commits: 222 |
+| The catalog leader runs a tenth of the time | 6 s | Commits: 176 |
+| 60 busy loops on the same cores for 45 s | Nothing was marked or handed over | Queries: 325; commits: 297 |
+
+In a chaos run whose statements took 5 to 20 s, at a load average of 150, the sequencer changed about every 20 s. The log shows no resignation for slowness as the cause; the heartbeat's timeout of 1 s does not grow under overload.
+
 ## Not detected
 
 A slow disk, and a neighbor that takes CPU time without delaying wake-ups. The router's counts of requests in flight and its hedges remain for those.

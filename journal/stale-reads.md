@@ -30,3 +30,8 @@ The store has the access log, so a node without the catalog lists that instead. 
 
 A node that cannot confirm the version asks six peers, two of each zone. It stays ready if none can, and at least half answer.
 Without the second condition, a zone that is cut off from the others would stay behind the balancer.
+
+## Measurements
+
+With 15 processes on three cores and 23 queries a second, two of three catalog members were lost for 120 s. All 751 queries that allowed staleness were answered, with a p99 of 49 ms.
+Of 109 reads of a fixed version without the option, 9 failed. Reads of the current timestamp failed, because the option does not apply to them.

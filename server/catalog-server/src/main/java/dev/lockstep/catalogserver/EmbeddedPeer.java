@@ -3,6 +3,7 @@ package dev.lockstep.catalogserver;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ForwardingMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.common.MonotonicClock;
@@ -287,6 +288,31 @@ final class EmbeddedPeer implements AutoCloseable {
     return properties;
   }
 
+  /**
+   * Has an entry for every id. ZooKeeper opens an election connection from the higher id, and
+   * authenticates it only if it finds the target among the voters. So a member that is added again
+   * could not join.
+   */
+  private static final class AuthenticatedServers
+      extends ForwardingMap<Long, QuorumPeer.QuorumServer> {
+    private final Map<Long, QuorumPeer.QuorumServer> voters;
+
+    AuthenticatedServers(Map<Long, QuorumPeer.QuorumServer> voters) {
+      this.voters = voters;
+    }
+
+    @Override
+    protected Map<Long, QuorumPeer.QuorumServer> delegate() {
+      return voters;
+    }
+
+    /** The caller reads only the host name, which only Kerberos uses. */
+    @Override
+    public QuorumPeer.QuorumServer get(@Nullable Object id) {
+      return voters.getOrDefault(id, voters.values().iterator().next());
+    }
+  }
+
   /** Exposes the peer, which {@link QuorumPeerMain} creates inside a blocking call. */
   private final class Launcher extends QuorumPeerMain {
     final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -368,6 +394,16 @@ final class EmbeddedPeer implements AutoCloseable {
         @Override
         public boolean isReconfigEnabled() {
           return true;
+        }
+
+        @Override
+        public Map<Long, QuorumServer> getView() {
+          boolean isAuthenticating =
+              StackWalker.getInstance()
+                  .walk(frames -> frames.skip(1).findFirst())
+                  .filter(caller -> caller.getMethodName().equals("startConnection"))
+                  .isPresent();
+          return isAuthenticating ? new AuthenticatedServers(super.getView()) : super.getView();
         }
 
         @Override

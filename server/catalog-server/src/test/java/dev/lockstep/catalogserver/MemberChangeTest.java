@@ -77,6 +77,22 @@ final class MemberChangeTest extends EnsembleTest {
   }
 
   @Test
+  void addsARemovedMemberWithTheLowestIdAgain() throws Exception {
+    ensemble = LoopbackEnsemble.bootstrap(directory, 3);
+    writeEntry(0);
+    changeMembers(List.of(), List.of(0));
+    ensemble.stopMember(0);
+    wipeDisk(0);
+    CatalogServer member = ensemble.startMember(0);
+
+    changeMembers(List.of(0), List.of());
+
+    member.awaitReady(Fixtures.TIMEOUT);
+    ensemble.stopMember(1);
+    writeEntry(0, 2);
+  }
+
+  @Test
   void refusesARemovalThatLeavesNoMajority() throws Exception {
     ensemble = LoopbackEnsemble.bootstrap(directory, 3);
     ensemble.stopMember(2);
