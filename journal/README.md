@@ -215,5 +215,6 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [shards-on-machines](shards-on-machines.md): The busiest dataset on twelve one-core machines
 - [telemetry-workload](telemetry-workload.md): Checking 3.6 million rows a second, and where their time goes
 - [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
+- [full-rate](full-rate.md): From three quarters of the real data rate to all of it
 
 [Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.

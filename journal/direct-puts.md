@@ -32,3 +32,9 @@ A PUT takes 0.16 ms, and PUTs per commit **0.6 ms instead of 2.7**; one profile 
 `DirectRequestsTest` compares the signature with the SDK's. MinIO refuses the second copy before it has read the body, which the SDK reports as a broken pipe;
 a direct PUT reads that response. MinIO also closes the connection without announcing it, so a request that fails on a pooled connection is repeated on a new one.
  Amazon S3 itself was not tested.
+
+## Ranged GETs and large PUTs
+
+At the full rate of `telemetry`, the SDK's pipeline took 2.9% of the nodes' CPU time for 1,450 GETs a second, and an MD5 of each sealed file 0.9%, beside its signed SHA-256.
+Ranged GETs of up to 4 MiB now repeat a template too, as do PUTs from memory of up to 40 MiB. Any response other than the expected bytes goes to the SDK, except a 503, whose immediate repetition would add load.
+A later profile had 1.4% for 3,000 GETs a second, their socket reads included, against 3.2% before.
