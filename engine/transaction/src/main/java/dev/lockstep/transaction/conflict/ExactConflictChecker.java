@@ -51,7 +51,7 @@ public final class ExactConflictChecker implements ConflictChecker {
   private static final int MAX_CONCURRENT_TABLES = 8;
 
   /** These scans run in Java, and mostly wait for the store. */
-  private static final int MAX_CONCURRENT_SCANS = 128;
+  private static final int MAX_CONCURRENT_SCANS = 32;
 
   /** Each check renders the delete conditions as SQL, so larger ones are checked in windows. */
   private static final long MAX_CONDITION_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 512;

@@ -63,7 +63,7 @@ record ProcessConfigs(
         switch (process.role()) {
           case CATALOG -> getMemoryShare(0.06, options.catalogCount(), 256, 1024);
           case STORE -> getMemoryShare(0.10, options.storeCount(), 256, 4096);
-          case NODE -> getMemoryShare(0.30, options.nodeCount(), 384, 16_384);
+          case NODE -> getMemoryShare(0.375, options.nodeCount(), 384, 24_576);
         };
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xmx" + heapMebibytes + "m");
