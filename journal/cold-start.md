@@ -18,6 +18,9 @@ The machine had a load average of 40 to 70, and equal runs differ by a tenth, so
 
 The three changes of the last row were measured together. The cache alone is the gain of the main thread, and of a first start, which has no replay: 4.5 to 4.8 s until `/ready`, against 6.4 to 9.1.
 
+On another machine, whose other cores were busy, the final state was ready after 14.2 s. **The aim is missed,** and so is that of the next 10 s: their worst 5 s had a p99 of 160 and 818 ms in the two runs.
+Loading the working set is bound by CPU time, so the limit on repetitions no longer matters.
+
 ## Decisions
 
 | Question | Choice | Rejected |
@@ -31,3 +34,5 @@ The three changes of the last row were measured together. The cache alone is the
 
 The cache holds no compiled code, so compilers still take two fifths of the start. DuckDB's planner extracts and patches 70 MB of native code at each start.
 A new replica still loads its resident rows from the store and not from a peer, and plans are not part of a working set.
+A cold node still reads packs in [blocks](pack-blocks.md), and not once each; only the worker of a fragment now gets its metadata [from its coordinator](fragments.md#measurements-on-separate-cores).
+A new cluster under full load at once still needs 10 to 25 s, as its nodes fetch their files, and [far longer on slower cores](bugs/retries-starve-a-cold-node.md).

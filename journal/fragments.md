@@ -68,3 +68,23 @@ A tenant's first rows and semi joins are not divided, because ties and the order
 
 Two costs showed only when shards and many datasets met. A worker knew the roots at which its own dataset had changed, but not the coordinator's, and would have read the root manifest for each fragment; the request now carries the dataset's reference.
 And every lookup on a sharded table listed its files before it found that one shard has all rows. Both were found by reading the code, and their gains were not measured.
+
+### Measurements on separate cores
+
+The [manual](../docs/reference/benchmarks.md#fragments) has the run on 24 nodes. One core took 8 to 20 s cold and 0.6 to 5.6 s warm for similar statements on other data; that baseline was not repeated.
+The steps were measured with `bin/measure-fragments --nodes 4 --rows 9000000`, which gives each node the same 2.25 million rows, on a busy machine. Times are ms, from one run each.
+
+| Change | Before | After |
+|---|--:|--:|
+| Reusing slices' groups: daily totals, the last run that computes them against the median of the later ones | 66 | 13 |
+| Integer columns without a tag for each value, a worker merging its slices, and twice the size of a cached result: top 20 vehicles, warm | 87 | 62 |
+| Metadata from the coordinator: what five commits add to the warm median of the four statements | 15 to 84 | 10 to 20, on the quiet machine with 24 nodes |
+
+The last row compares two machines, so it shows only that the cost is now below one request to the store. A worker follows no commits, so each level of a changed table cost it such a request.
+It now asks the coordinator, which has just read the same nodes, and verifies them by their references.
+
+- **Thresholds.** A node takes about 10 to 40 ms for each million rows warm, and 150 to 300 cold. So the threshold of a million stays; no other value was tried.
+- **Hedges** are unchanged and still unmeasured: no run had a slow worker. Impaired nodes get no fragments.
+- **Shards.** On three one-core nodes at 72,000 rows and 100 queries a second, with four shards, `last_minutes` took 38 / 114 and `last_days` 26 / 107.
+- **What the warm join pays for** was not profiled. It cannot reuse results, since the other table may change.
+- Not built: passing a shard's key range to the other table of a join on that key, so such a join of two large tables stays on one node.

@@ -7,7 +7,7 @@ A shard of the main job needs about 900 MB of resident rows.
 
 ## Decision
 
-`MachineMemory` divides the machine once. The [limits](../docs/limits.md#memory) have the sizes.
+`MachineMemory` divides the machine once. The [limits](../docs/reference/limits.md#memory) have the sizes.
 
 | Option | Verdict |
 |---|---|
