@@ -84,7 +84,7 @@ final class KeyIndexModelTest {
                 LongStream.range(0, 2L * LOADED_KEY_COUNT)
                     .filter(index -> findTime(changes, index) >= 0)
                     .count()));
-    assertThat(coldLookupCount).isGreaterThan(STEP_COUNT / 3);
+    assertThat(coldLookupCount).isGreaterThan(STEP_COUNT);
   }
 
   private void runStep() {
@@ -169,19 +169,7 @@ final class KeyIndexModelTest {
     assertThat(warehouse.query(sql))
         .containsExactlyInAnyOrderElementsOf(
             LongStream.of(liveIndexes).mapToObj(formatter).toList());
-    // An engine that has decoded the keys needs no index.
-    try (QueryEngine engine =
-        new DuckDbQueryEngine(
-            warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
-      QueryContext context =
-          QueryContext.of(
-              warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
-      assertThat(engine.execute(context, sql, List.of()).readAllRows())
-          .map(List::getFirst)
-          .containsExactlyInAnyOrderElementsOf(
-              LongStream.of(liveIndexes).mapToObj(formatter).toList());
-      coldLookupCount += engine.getMetrics().keyIndexLookupCount();
-    }
+    LongStream.of(indexes).limit(4).forEach(index -> checkColdLookup(table, timesByIndex, index));
     if (table.equals(TABLE.toString())) {
       assertThat(warehouse.queryAsTenant(Map.of("tenant", "1"), sql).readAllRows())
           .map(List::getFirst)
@@ -190,6 +178,18 @@ final class KeyIndexModelTest {
                   .filter(index -> index % 8 == 1)
                   .mapToObj(formatter)
                   .toList());
+    }
+  }
+
+  /** Decoded keys need no index, and several keys would select each other's row groups. */
+  private void checkColdLookup(String table, Map<Long, Integer> timesByIndex, long index) {
+    int time = findTime(timesByIndex, index);
+    QueryContext context = QueryContext.of(warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
+    try (QueryEngine engine = new DuckDbQueryEngine(warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
+      String sql = "SELECT t FROM %s WHERE id = %d".formatted(table, computeKey(index));
+      assertThat(engine.execute(context, sql, List.of()).readAllRows()).map(row -> row.getFirst().toString())
+          .isEqualTo(time < 0 ? List.of() : List.of(Integer.toString(time)));
+      coldLookupCount += engine.getMetrics().keyIndexLookupCount();
     }
   }
 }
