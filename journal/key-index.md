@@ -27,6 +27,22 @@ A row then takes one lookup. The index is built only once scans have spent as mu
 **A bulk load is merged in two passes.** Seal steps, which any maintenance node runs, sort stretches of the load by key (`SortedRuns`). The next merge divides into key ranges (`MergeRanges`),
 and each task reads only its part of each run, in Java. Splitting each input into one fragment for each range would write a quadratic number of objects, and a shuffle on local disk would not resume after a crash.
 
+## Measurements
+
+Single runs on 3 shared cores with a 6 GB heap. Keys are loaded in random order, and then upserted at 50,000 rows a second.
+
+| Measure | Before | After |
+|---|--:|--:|
+| 40 million keys: load and compaction | 214 s, on 4 cores | 102 s |
+| 100 million keys: load and compaction | Over 13 minutes | 233 s, of which the load took 97 s |
+| The same: bytes written for a table of 2,017 MB | 5,912 MB | 4,070 MB |
+| 40 million keys: one tenant's p99, in the first and second half of the upserts | Not measured | 153 and 32 ms |
+| 100 million keys: the same | 2,800 to 4,100 ms | 1,050 and 794 ms |
+| `ON CONFLICT` with 100 new UUIDs, on a cold table of 252 MB | The key column | 3 MB read |
+
+At 100 million keys the p99 is far from the target of 50 ms. A scan of the whole table, which the probe starts every 15 s, took 12 s there and 0.3 s at 40 million.
+The likely cause is that the decoded keys no longer fit in the memory cache. That was not profiled.
+
 ## What went wrong
 
 UUIDs were hashed by the XOR of their halves. Keys whose halves have a constant XOR all collided, and the in-memory index became quadratic. Both halves are now mixed.

@@ -18,6 +18,17 @@ Cleanup adopts the entries in commits of 512, and any node can resume at the key
 
 The total work is still linear in the files. A hold delays the deletion of other tables' objects of that version until the adoption ends.
 
+## Measurements
+
+Single runs on 3 shared cores, with two nodes and the latencies of S3.
+
+| Files | Clone | Restore | p99 of appends to another table |
+|--:|--:|--:|---|
+| 50,000 | 0.24 s | 0.48 s | 289 ms |
+| 200,000 | 0.08 s | 0.15 s | 125 ms during the following 75 s, with 312 adoption commits; 112 ms before |
+
+The machine was busier in the first run. A million files were not tried.
+
 ## What went wrong
 
 - Scans cached the nodes of an index by their address alone. A clone and its source then shared their memos of deleted rows, and [gave wrong answers](bugs/clone-shares-deleted-rows.md). The key now includes the table.

@@ -184,10 +184,15 @@ final class KeyIndexModelTest {
   /** Decoded keys need no index, and several keys would select each other's row groups. */
   private void checkColdLookup(String table, Map<Long, Integer> timesByIndex, long index) {
     int time = findTime(timesByIndex, index);
-    QueryContext context = QueryContext.of(warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
-    try (QueryEngine engine = new DuckDbQueryEngine(warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
+    QueryContext context =
+        QueryContext.of(
+            warehouse.getSnapshot(warehouse.getLatestVersion()), AccessPolicy.ALLOW_ALL);
+    try (QueryEngine engine =
+        new DuckDbQueryEngine(
+            warehouse.createQueryConfig("cold-" + nameCount++), warehouse.getStore())) {
       String sql = "SELECT t FROM %s WHERE id = %d".formatted(table, computeKey(index));
-      assertThat(engine.execute(context, sql, List.of()).readAllRows()).map(row -> row.getFirst().toString())
+      assertThat(engine.execute(context, sql, List.of()).readAllRows())
+          .map(row -> row.getFirst().toString())
           .isEqualTo(time < 0 ? List.of() : List.of(Integer.toString(time)));
       coldLookupCount += engine.getMetrics().keyIndexLookupCount();
     }
