@@ -83,7 +83,7 @@ Pairs are p50 / p99 in ms. The generator's own delay had a p99 of 3 to 10 ms, an
 - **Overwritten runs were merged** while old versions still needed them, and each delete tested them again. They now have a tier of their own, and are freed whole. Its gain was not measured apart.
 - **A commit's file above 512 KiB was not pushed,** so at the real rate each query after it waited for the store. The limit is now 3 MiB, also for files outside the pack.
 - **The first budget, a third of what the heap leaves,** did not fit in 4 GiB beside DuckDB's limit. Such a machine now has 512 MiB.
-- **A resident scan first reported no files at all.** An exact `file_count` would need the pruning that the scan avoids, so it counts the table's files as pruned.
+- **A resident scan first reported no files at all.** The API promises the files that remain after pruning, so it counts them again. What that costs was not measured.
 
 ## Tests
 

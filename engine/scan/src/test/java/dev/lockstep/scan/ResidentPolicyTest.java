@@ -211,7 +211,7 @@ class ResidentPolicyTest extends ResidentTestBase {
 
   @Test
   void makesTheScansOfAColdShardWaitForItsLoad() {
-    assignUpperTenants();
+    assignTenantsFrom(1);
     for (int index = 0; index < 40; index++) {
       commitRows(2, now);
     }
@@ -227,7 +227,7 @@ class ResidentPolicyTest extends ResidentTestBase {
 
   @Test
   void waitsForTheFollowerOfAShardThatIsFarBehind() {
-    assignUpperTenants();
+    assignTenantsFrom(1);
     runDashboard(10, 40, 5);
     for (int index = 0; index < 300; index++) {
       commitRows(2, now);
@@ -237,8 +237,27 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(getTotal(Counter.RESIDENT_LOADS)).isOne();
   }
 
-  private void assignUpperTenants() {
-    KeyRange range = KeyRange.divideAt(List.of(DecodedColumn.encodeValue(createKey(1)))).getLast();
+  @Test
+  void keepsRowsOfPausedScanWhenItsKeyMovesAway() {
+    assignTenantsFrom(1);
+    runDashboard(10, 4_000, 5);
+    ScanRequest request = createPanel(5, ID);
+    assertThat(checkScan(request)).isTrue();
+    Scan paused = resident.openScan(this, request);
+    List<List<Object>> rows = new ArrayList<>(listRows(paused.readBatch()));
+    assertThat(rows).hasSizeLessThan(6_000);
+
+    assignTenantsFrom(2);
+    var _ = resident.applyShardAssignment(TableHistory.NAME.dataset());
+    runTick();
+
+    rows.addAll(readRows(paused));
+    assertThat(HashMultiset.create(rows)).isEqualTo(readFiles(request)).hasSize(6_000);
+    assertThat(checkScan(request)).isFalse();
+  }
+
+  private void assignTenantsFrom(int firstTenant) {
+    KeyRange range = new KeyRange(DecodedColumn.encodeValue(createKey(firstTenant)), null);
     ShardAssignment assignment =
         new ShardAssignment(
             new ShardKey("tenant", ShardKey.Kind.INTEGER), new KeyRanges(List.of(range)), 0.75);
