@@ -53,6 +53,19 @@ They received 3.8 bytes for each byte ingested. With two nodes on each core, the
 
 The profile of that overload is flat. A statement costs 27 ms before its code is compiled, and each node gets 0.7 fragments a second of aggregates over the whole dataset, each of 10 to 30 million rows at 12 ns.
 
+## On separate machines
+
+Twelve one-core machines, whose cores had about half the speed of the local ones, ran `42040f0c` with all five changes. They stayed saturated at 111 of 140 queries a second, with a p50 of 15 s.
+Together they received 39 MB/s of files and 11 of metadata, and fetched 54. Statements took 2.6 of their 8.3 busy cores. The Java samples of two nodes:
+
+| Share | Work |
+|---|---|
+| 11 to 19% | Comparing the keys of each commit to the `LATEST BY` table with its files, in advance. The owners of a sharded dataset now skip this while the table is resident, which was not measured. |
+| Up to 17% | Loading a keyed table again in the middle of the run. Probably its follower had fallen behind the retention of 20 s. |
+| 10 to 15% | Planning a view's scan file by file |
+
+**Neither keyed table of `telemetry` is divided.** Their primary keys, the vehicle and the session, lack the customer. So every node receives and indexes all their rows, however many shards there are.
+
 ## Tests
 
 - `RandomResidentTest.matchesFilesInShard` changes a node's keys at random between commits and scans, and compares each scan with the files.
@@ -75,9 +88,9 @@ Of eight planted bugs, `matchesFilesInShard` caught six:
 
 ## Left to do
 
+- Divide tables whose primary key lacks the shard key. A shard would still need the keys of all upserts, but could look them up in its own rows and drop the rest. Under `LATEST BY`, it must also know which row wins elsewhere.
 - Aggregates of the whole dataset read all their resident rows each time. Cached results for closed minutes would remove most of that work.
 - A shard that gains keys or an earlier floor loads everything again, not only what it lacks.
 - The feed sends every shard the whole metadata of each commit, and the shard decodes it. Entries of other shards could stay encoded.
 - Files from SQL statements, Parquet uploads and clients are not sliced.
-- A large table whose primary key lacks the shard key must fit whole.
 - No run has had shards with their full 10 minutes of rows, or more than one sharded dataset at the real rate.

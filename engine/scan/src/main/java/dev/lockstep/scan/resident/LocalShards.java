@@ -47,7 +47,7 @@ public final class LocalShards {
     return assignment == null ? 1 : assignment.share();
   }
 
-  boolean isSharded(TableName table) {
+  public boolean isSharded(TableName table) {
     return findAssignment(table) != null;
   }
 

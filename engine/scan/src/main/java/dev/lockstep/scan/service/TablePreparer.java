@@ -82,7 +82,7 @@ final class TablePreparer {
       view.visitCachedEntries(entry -> liveIds.add(entry.getEntry().id()));
       deferred.removeIf(entry -> !liveIds.contains(entry.getEntry().id()));
     }
-    if (shard.isWhole()) {
+    if (comparesNewKeys()) {
       new DeletionVectors(context, view).followCommit();
     }
     if (canDefer(deferred)) {
@@ -92,6 +92,14 @@ final class TablePreparer {
     required.addAll(deferred);
     prepareEntries(required);
     return List.of();
+  }
+
+  /**
+   * In a sharded dataset, the scans of a node read few of a table's keys, and most read resident
+   * rows. The others compare the rows that they select.
+   */
+  private boolean comparesNewKeys() {
+    return shard.isWhole() && !(watch.isInShardedDataset() && watch.isResident());
   }
 
   private boolean canDefer(List<ScanEntry> entries) {
@@ -108,7 +116,7 @@ final class TablePreparer {
   /** Decodes the data files among {@code entries}, and extends all cached deletion vectors. */
   private void prepareEntries(List<ScanEntry> entries) {
     decodeEntries(entries);
-    if (view.mayHaveDeletedRows() && shard.isWhole() && !isLargeKeyedTable()) {
+    if (view.mayHaveDeletedRows() && comparesNewKeys() && !isLargeKeyedTable()) {
       DeletionVectors deletions = new DeletionVectors(context, view);
       view.visitCachedEntries(entry -> extendDeletionVectors(deletions, entry));
       deletions.releaseMemory();

@@ -100,6 +100,10 @@ final class TableWatch {
     return localShards.findShard(latest.getTable());
   }
 
+  boolean isInShardedDataset() {
+    return localShards.isSharded(latest.getTable().getName());
+  }
+
   boolean isResident() {
     return residentTables.isResident(latest.getTable().getName());
   }
