@@ -189,11 +189,17 @@ final class ClusterAdmin implements AutoCloseable {
   }
 
   long readMetric(URI node, String name) throws IOException, InterruptedException {
+    return parseMetric(readMetrics(node), name);
+  }
+
+  String readMetrics(URI node) throws IOException, InterruptedException {
+    return sendRequest(
+            createRequest("GET", node.resolve("/metrics"), cluster.token(), Map.of()), TIMEOUT)
+        .body();
+  }
+
+  static long parseMetric(String metrics, String name) {
     String prefix = name + " ";
-    String metrics =
-        sendRequest(
-                createRequest("GET", node.resolve("/metrics"), cluster.token(), Map.of()), TIMEOUT)
-            .body();
     String sample =
         metrics.lines().filter(line -> line.startsWith(prefix)).findFirst().orElseThrow();
     return (long) Double.parseDouble(sample.substring(prefix.length()));

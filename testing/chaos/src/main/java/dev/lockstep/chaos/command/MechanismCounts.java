@@ -43,8 +43,9 @@ final class MechanismCounts {
   void readNodes() throws InterruptedException {
     for (URI node : admin.listNodeUrls()) {
       try {
+        String metrics = admin.readMetrics(node);
         for (String name : List.copyOf(totals.keySet())) {
-          long value = admin.readMetric(node, "lockstep_" + name + "_total");
+          long value = ClusterAdmin.parseMetric(metrics, "lockstep_" + name + "_total");
           long lastValue = Objects.requireNonNullElse(lastValues.put(node, name, value), 0L);
           totals.merge(name, value >= lastValue ? value - lastValue : value, Long::sum);
         }
