@@ -36,3 +36,7 @@ bin/measure-cluster bench CONFIG a --workload telemetry --datasets 1 --tables 33
 - **One of three maintenance nodes had nearly the whole backlog,** of up to 3,000 entries, which probably stalled the commits.
 
 *Wrong guess:* that a pinned process predicts such a machine. The tunnel and the host take a third of its core. A profile of one query node was lost, because the cluster was returned before its size was checked.
+
+## Second run
+
+The same questions, on the same 27 machines, after these changes: shards load and cache their views before the first query, seal steps go to idle nodes, refused clients wait longer, and nodes use the ahead-of-time cache.
