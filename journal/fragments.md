@@ -78,7 +78,7 @@ The steps were measured with `bin/measure-fragments --nodes 4 --rows 9000000`, w
 |---|--:|--:|
 | Reusing slices' groups: daily totals, the last run that computes them against the median of the later ones | 66 | 13 |
 | Integer columns without a tag for each value, a worker merging its slices, and twice the size of a cached result: top 20 vehicles, warm | 87 | 62 |
-| Metadata from the coordinator: what five commits add to the warm median of the four statements | 15 to 84 | 10 to 20, on the quiet machine with 24 nodes |
+| Metadata from the coordinator: what five commits add to the warm median of the four statements | 15 to 78 | 10 to 20, on the quiet machine with 24 nodes |
 
 The last row compares two machines, so it shows only that the cost is now below one request to the store. A worker follows no commits, so each level of a changed table cost it such a request.
 It now asks the coordinator, which has just read the same nodes, and verifies them by their references.
