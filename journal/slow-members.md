@@ -40,7 +40,8 @@ Fifteen processes on three shared cores, with 23 queries and 8 commits a second,
 | The catalog leader runs a tenth of the time | 6 s | Commits: 176 |
 | 60 busy loops on the same cores for 45 s | Nothing was marked or handed over | Queries: 325; commits: 297 |
 
-In a chaos run whose statements took 5 to 20 s, at a load average of 150, the sequencer changed about every 20 s. The log shows no resignation for slowness as the cause; the heartbeat's timeout of 1 s does not grow under overload.
+Saturated nodes still hand over the sequencer's role. In three chaos runs on three cores, whose commits took 5 to 50 s, the epoch changed about every 20 s, also between faults. No process was marked as slow between faults.
+Standbys found the sequencer silent, or its catalog transactions timed out. Those timeouts do not grow under overload; a backoff after repeated takeovers has not been tried.
 
 ## Not detected
 
