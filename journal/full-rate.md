@@ -59,3 +59,42 @@ Three smaller changes have no measurement of their own:
 |---|---|
 | Rewrites at nice 10 | Saturated like its control, with a larger backlog: 61,000 entries against 43,000 |
 | A memory cache of 2.5 GiB instead of 5.3, with objects promoted after four collections instead of one | Collapse: scans fetched 440 MB/s. The collector took 4.1 cores instead of 3.4 |
+| 14 spare carrier threads instead of 2 | No better in two runs: the steady intervals had a commit p99 of 343 to 1,583, against 399 to 414 |
+| One thread for ZGC's old generation | The same 0.5 cores |
+
+## The heap
+
+With 16 GiB, a node had 6.7 GB live, allocated 4.6 GB a second, and collected its old generation without a pause, with allocation stalls. Three runs of three then saturated; the host took 2 to 3 cores in two of them.
+`cluster up` now gives its nodes together the 3/8 of the memory that a single node takes, and up to 24 GiB each. Collection fell from 3.4 cores to 1.4 to 1.8, and scans fetched 45 MB/s instead of 150, because the memory cache grows with the heap.
+Seal steps began to upload outside their memory reservation at the same time, so the gain is not from the heap alone.
+
+## Forty seal steps at once
+
+Five runs of five then stalled about 45 s after the load began, for 15 s, with a commit p99 of 3 to 6 s. *Wrong guesses: an erasure, the JVM's periodic `malloc_trim`, and the disk's discards.*
+Samples every 4 s showed seal steps rising from 1.25 to 6.75 a second, and the disk from 220 to 520 MB/s. Most datasets have one or two writers, so their tables filled a run in the same seconds.
+
+A run that spans 1,000 versions now ends at a weight between half of the seal weight and all of it, by the hash of its first entry. All nodes still find the same runs. Afterwards no 10 s had more than 3.2 steps a second.
+Limiting the concurrent steps was not built, because a run that waits reaches its maximum age and goes to the minor rounds.
+
+## Where the time goes
+
+Cores of 32 over 50 s, with heaps of 24 GiB, before the last change. The limit for the rows alone is [0.48 µs each](row-cost.md#the-limit), or 1.7 cores.
+
+| Work | `32dfeac3` | Now |
+|---|--:|--:|
+| Nodes: virtual threads, which run queries, commits and replicas | 12.9 | 9.6 |
+| Nodes: seal steps; minor rounds; major steps; tiers | 1.6; 1.2; 0.4; none | 1.7; 1.3; 0.6; 0.6 |
+| Nodes: garbage collection | 3.1 | 1.4 |
+| Nodes: all, with the kernel's share in parentheses | 21.2 (2.1) | 17.3 (1.8) |
+| Store; catalog; generator | 3.0; 0.6; 3.2 | 2.3; 0.7; 3.1 |
+| Idle; waiting for the disk | 3.1; 0.2 | 7.2; 0.9 |
+| GETs/s | 1,447 | 406 |
+
+What stands in the way:
+
+1. **The margin is about a fifth of the machine, and saturation sustains itself.** Late seals leave more files for each query, and a commit waits for a core at each step. On a slower host, one run never worked off its cold start.
+2. **The last minutes of a whole dataset read every resident row.** That took 7.5% of the nodes' CPU time with windows a third full, and grows with them.
+3. **Both nodes follow every dataset,** so each row is applied twice and the history is cached twice.
+4. **The store shares one disk with the catalog and the caches,** which was up to 85% busy.
+5. At saturation, an erasure's conflict check still took up to 48 s. Its first three rounds have no time limit.
+6. `fleet` with 30,000 rows still slows down about 105 s after its load starts, without a burst of seal steps. The cause is unknown.
