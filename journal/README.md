@@ -163,6 +163,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [compaction-policy](compaction-policy.md): Which files to merge
 - [compaction-convergence](compaction-convergence.md): Compaction that is bounded and converges
 - [seal-steps](seal-steps.md): Sealing large commits in one step, on all cores and nodes
+- [tiers](tiers.md): Merging history into time partitions that are divided by tenant
 - [time-outliers](time-outliers.md): Keeping late rows and wrong clocks from defeating pruning
 - [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table

@@ -43,3 +43,14 @@ Only merging history by tenant range changes that. After it, these would matter:
 - The index takes a request and a round trip of its own. A length in the entry would let it come with the footer.
 - Rows are sorted by tenant and time, so a filter on one vehicle skips no page.
 - DuckDB writes no page index, so merges that exceed the heap have none. Neither have keyed tables, partial aggregates, or files of earlier releases.
+
+## After tiers
+
+[Tiers](tiers.md) removed most of those files, and their merges always write a page index. Two more changes followed.
+
+**The index comes with the footer.** The entry has its length, and one request fetches both. Moving it into the tail would have changed the layout that `verify` and backups parse.
+A tenant's cold 30 days went from 5.3 to 5.6 GETs a file to 4.4 to 5.0, in runs whose files differed. A scan that needs no index fetches about 50 KB more of each file.
+
+**A second key.** Sorting a partition by tenant and vehicle would make one hour of a large tenant read all its months. Row groups therefore stay ordered by tenant and time, and only the rows within each are ordered by vehicle.
+The column is found in the data, as the first whose values repeat and each belong to one tenant, because history is merged before any query. Vehicles that each tenant numbers from 1 are not found.
+It helps only a tenant with several pages in a file, and only in columns without a dictionary. The probe's tenants, with 750 rows a day, gained nothing; `PageIndexTest` has one that does.

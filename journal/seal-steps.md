@@ -50,3 +50,11 @@ The second run began with a backlog on untouched memory, and had 4.5 idle cores.
 A Python client with 290 threads reached only 78 MB/s, at a write amplification of 2.0, while the node used 3.9 cores.
 
 The division of one table among nodes is tested with two compactors in one process. It has not run on a cluster: with 32 cores a node, it starts near 400 MB/s.
+
+## On nodes with four cores
+
+The first cluster of separate machines stalled its writers for 7 to 35 s, with its three maintenance nodes mostly idle. Their counters showed one seal every 2 to 4 s on each node.
+By the reservation's formula, the eighth of the heap held one seal, and that included its upload. Tier merges waited in the same queue, and the node that took the table over sealed the same runs as its owner.
+
+The first 48 MiB of a step's outputs are now uploaded after its reservation ends, and their partial aggregates are computed from the heap, without a request. Runs that would have to wait are [delegated](tiers.md#sharing-the-work) to idle nodes.
+The changes were not measured apart.

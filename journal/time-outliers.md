@@ -45,7 +45,7 @@ A second probe reads one tenant's last hour with a history of 1 and of 6 days, i
 
 ## Not done
 
-- Late rows do not join the files of their own time. A past day therefore also reads the unsealed earlier outliers, and about one sealed file of them. That needs time partitions.
+- Late rows do not join the files of their own time. A past day therefore also reads the unsealed earlier outliers, and about one sealed file of them. They now [join their partitions](tiers.md#late-rows-and-ttls) later.
 - More than 5% of outliers on one side widen the dense range, and stay.
 - If a pause in the data leaves under 5% of a file on its other side, those rows count as outliers. That adds a few small files to queries of that time.
 - Bounds cannot tell outliers from a wide range, so files of earlier releases are split only when something rewrites them, such as `CLUSTER BY`. Keyed tables are not split.
