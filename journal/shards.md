@@ -33,6 +33,15 @@ The nodes used 0.31 cores each, a fifth of it in the compiler. Aggregates of the
 
 A later run of `bin/measure-shards` at `de5a53f8` had three nodes and three shards, so each node held two, with 144,000 rows and 34 queries a second. Over 30 s, panels took 7.9 / 39 and all queries 8.1 / 97, and the nodes received 2.46 bytes for each byte ingested.
 
+The only comparison with `disable=shards` is one pair of runs at `de3cf3e3`: four nodes, 200,000 rows and 46 queries a second, 60 s after a ramp of 60 s.
+
+| | Panels | All queries | Commits | Cores of the nodes | Bytes received per byte |
+|---|---|---|---|--:|--:|
+| Two shards | 11.5 / 77 | 11.9 / 124 | 196 / 511 | 1.25 | 2.26 |
+| None | 36 / 639 | 39 / 658 | 443 / 1,168 | 1.14 | 3.14 |
+
+The machine's load average rose from 59 to 130 during the pair, and the commits slowed down too. So the latencies do not prove a gain; the bytes depend less on that.
+
 - **Resident rows were not enough.** Between 4 and 11% of the panels on views waited for a GET: compaction had replaced files that no node was told to prepare.
 - **Slices were first staged like small commits,** at 38 bytes a row. They now get the encodings of the write that they came from.
 
@@ -70,7 +79,7 @@ Together they received 39 MB/s of files and 11 of metadata, and fetched 54. Stat
 
 - `RandomResidentTest.matchesFilesInShard` changes a node's keys at random between commits and scans, and compares each scan with the files.
 - `ShardedQueryTest` checks routing and answers in a cluster whose shards change.
-- `lockstep chaos` shards two datasets at 1 KiB, and fails unless shards were loaded, scanned and sent fragments.
+- `lockstep chaos` shards two datasets at 1 KiB, and fails unless shards were loaded, scanned and sent fragments. Two minutes with six kills, pauses and drains had 2,645 shard scans, 10 loads, 1,904 fragments on shards and no violation. Its faults are not aimed at splits.
 - The cluster's differential test was run by hand with `shard-size=1KiB` and `shard-key=*.k`: 1,164 equal results, with 716 shard scans and 687 fragments on shards. CI does not run it so.
 
 Of eight planted bugs, `matchesFilesInShard` caught six:
