@@ -60,6 +60,11 @@ public final class ErrorTranslator {
           ErrorCode.INVALID_SQL,
           "a subquery is not supported in this position, such as the key of a RANGE frame; compute it in the FROM clause");
     }
+    if (message.startsWith("Serialization Error: Serialized JSON exceeds the maximum nesting")) {
+      return new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement is nested too deeply; group a long chain of operators with parentheses");
+    }
     boolean isSpillFileDamaged = message.contains(AUTHENTICATION_ERROR);
     if (USER_ERROR.matcher(message).lookingAt()
         && !isSpillFileDamaged

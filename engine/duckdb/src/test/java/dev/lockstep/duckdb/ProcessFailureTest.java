@@ -107,6 +107,14 @@ final class ProcessFailureTest {
   }
 
   @Test
+  void reportsTheNestingLimitOfSerializedStatements() {
+    String sql =
+        "SELECT json_deserialize_sql(json_serialize_sql('SELECT a" + " + a".repeat(200) + "'))";
+    assertFails(
+        ErrorCode.LIMIT_EXCEEDED, "nested too deeply", () -> openExecution("deep").queryAll(sql));
+  }
+
+  @Test
   void limitsMemoryThatDuckDbDoesNotCount() {
     assertFails(
         ErrorCode.LIMIT_EXCEEDED,

@@ -5,6 +5,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
+import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import java.util.HexFormat;
@@ -113,16 +114,29 @@ public final class SettingsBackups {
         || (changeCount == settings.changeCount() && settings.isBackedUp())) {
       return Optional.empty();
     }
-    return Optional.of(read(store, changeCount))
+    return Optional.of(readOrSuccessor(store, changeCount))
         .filter(
             stored ->
-                changeCount > settings.changeCount()
+                stored.changeCount() > settings.changeCount()
                     || !encodePayload(stored).equals(encodePayload(settings)));
   }
 
   static RetentionSettings readLatest(ObjectStore store) {
     List<String> keys = listKeys(store);
-    return keys.isEmpty() ? RetentionSettings.EMPTY : read(store, findLastCount(keys));
+    return keys.isEmpty() ? RetentionSettings.EMPTY : readOrSuccessor(store, findLastCount(keys));
+  }
+
+  /** A newer backup can replace the listed one, which is then deleted before it is read. */
+  private static RetentionSettings readOrSuccessor(ObjectStore store, long listedCount) {
+    try {
+      return read(store, listedCount);
+    } catch (ObjectNotFoundException e) {
+      long lastCount = findLastCount(listKeys(store));
+      if (lastCount <= listedCount) {
+        throw e;
+      }
+      return readOrSuccessor(store, lastCount);
+    }
   }
 
   private static RetentionSettings read(ObjectStore store, long changeCount) {
