@@ -1,6 +1,5 @@
 package dev.lockstep.maintenance.compaction;
 
-import com.google.common.hash.Hashing;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Sequences;
@@ -27,9 +26,6 @@ import java.util.stream.Collectors;
 final class SealPlanner {
   /** Smaller files would leave more than this many unmerged while a run fills. */
   private static final int MAX_MEAN_FILES_PER_RUN = 128;
-
-  /** A run is slow if the warehouse has had this many commits while it filled. */
-  private static final int MIN_SLOW_RUN_VERSION_COUNT = 1_000;
 
   /** Fewer files are no stream of commits. */
   private static final int MIN_STREAM_FILE_COUNT = 3;
@@ -78,13 +74,13 @@ final class SealPlanner {
     List<List<FileEntry>> largeRuns = new ArrayList<>();
     for (int start = 0, end = 0; start < files.size(); start = end) {
       long weight = 0;
-      boolean isComplete = false;
-      while (end < files.size() && !isComplete && end - start < CompactionPlan.MAX_INPUT_COUNT) {
+      while (end < files.size()
+          && weight < weights.getSealWeight()
+          && end - start < CompactionPlan.MAX_INPUT_COUNT) {
         weight += weights.getWeight(files.get(end++));
-        isComplete = weight >= getCompleteWeight(files.subList(start, end));
       }
       // A backlog of small files is also sealed at once, if it has grown to a complete run.
-      if (isComplete
+      if (weight >= weights.getSealWeight()
           || weight * MAX_MEAN_FILES_PER_RUN
               >= weights.getSealWeight() * countWrites(files.subList(start, end))) {
         largeRuns.add(files.subList(start, end));
@@ -137,19 +133,7 @@ final class SealPlanner {
   }
 
   private boolean isComplete(List<FileEntry> run) {
-    return weights.sumWeights(run) >= getCompleteWeight(run);
-  }
-
-  /**
-   * Tables with equal writers would fill their runs in the same seconds, again and again. So a slow
-   * run ends at a weight that its first entry determines. See journal/full-rate.md.
-   */
-  private long getCompleteWeight(List<FileEntry> run) {
-    if (getVersion(run.getLast()) - getVersion(run.getFirst()) < MIN_SLOW_RUN_VERSION_COUNT) {
-      return weights.getSealWeight();
-    }
-    long hash = Hashing.murmur3_128().hashLong(run.getFirst().id()).asLong();
-    return weights.getSealWeight() - Math.floorMod(hash, Math.ceilDiv(weights.getSealWeight(), 2));
+    return weights.sumWeights(run) >= weights.getSealWeight();
   }
 
   /**
