@@ -73,12 +73,14 @@ Seal steps began to upload outside their memory reservation at the same time, so
 Five runs of five then stalled about 45 s after the load began, for 15 s, with a commit p99 of 3 to 6 s. *Wrong guesses: an erasure, the JVM's periodic `malloc_trim`, and the disk's discards.*
 Samples every 4 s showed seal steps rising from 1.25 to 6.75 a second, and the disk from 220 to 520 MB/s. Most datasets have one or two writers, so their tables filled a run in the same seconds.
 
-A run that spans 1,000 versions now ends at a weight between half of the seal weight and all of it, by the hash of its first entry. All nodes still find the same runs. Afterwards no 10 s had more than 3.2 steps a second.
+*Tried and reverted (`a80ff573e`):* a run that spans 1,000 versions ended between half of the seal weight and all of it, by the hash of its first entry. No 10 s then had more than 3.7 steps a second.
+But both runs saturated from their cold start on, with 2 and 49 failures, commit medians of 4.7 and 10.4 s, and 1.2 cores for tiers instead of 0.6.
+Their preload was a quarter slower and the host took more CPU time, and other changes had landed, so the cause is not isolated. **The stall remains.**
 Limiting the concurrent steps was not built, because a run that waits reaches its maximum age and goes to the minor rounds.
 
 ## Where the time goes
 
-Cores of 32 over 50 s, with heaps of 24 GiB, before the last change. The limit for the rows alone is [0.48 µs each](row-cost.md#the-limit), or 1.7 cores.
+Cores of 32 over 50 s, with heaps of 24 GiB, in the better of three runs. The limit for the rows alone is [0.48 µs each](row-cost.md#the-limit), or 1.7 cores.
 
 | Work | `32dfeac3` | Now |
 |---|--:|--:|
@@ -92,9 +94,10 @@ Cores of 32 over 50 s, with heaps of 24 GiB, before the last change. The limit f
 
 What stands in the way:
 
-1. **The margin is about a fifth of the machine, and saturation sustains itself.** Late seals leave more files for each query, and a commit waits for a core at each step. On a slower host, one run never worked off its cold start.
+1. **The margin is about a fifth of the machine, and saturation sustains itself.** Late seals leave more files for each query, and a commit waits for a core at each step. Two runs never worked off their cold start.
 2. **The last minutes of a whole dataset read every resident row.** That took 7.5% of the nodes' CPU time with windows a third full, and grows with them.
 3. **Both nodes follow every dataset,** so each row is applied twice and the history is cached twice.
 4. **The store shares one disk with the catalog and the caches,** which was up to 85% busy.
 5. At saturation, an erasure's conflict check still took up to 48 s. Its first three rounds have no time limit.
-6. `fleet` with 30,000 rows still slows down about 105 s after its load starts, without a burst of seal steps. The cause is unknown.
+6. In 30 minutes at 0.05x, the query p99 doubled, as the stored data grew to 18 times the disk caches and GETs rose from 53 to 106 a second.
+7. `fleet` with 30,000 rows still slows down about 105 s after its load starts, without a burst of seal steps. The cause is unknown.
