@@ -192,6 +192,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [chaos](chaos.md): Checking the guarantees on real processes
 - [fault-checks](fault-checks.md): What the fault tests cover
 - [large-commit-history](large-commit-history.md): Checking large commits against a model, and the verdicts
+- [mechanism-histories](mechanism-histories.md): Histories that must exercise each mechanism, and the verdicts for 0.6.0
 - [postgresql-differential-test](postgresql-differential-test.md): Comparing the port with PostgreSQL
 
 ## Measurements
