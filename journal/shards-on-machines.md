@@ -72,11 +72,11 @@ The 24 query nodes then ran `fleet` at the reference load from a new store, in t
 
 | Fault | Before | During | Target | Reaction |
 |---|---|---|---|---|
-| A query node, 200 ms for 30 s | Queries 111 to 178 | 452 to 493 | 2x: **missed** | Marked after 5 s. The generator keeps sending it a 24th of the requests, which a load balancer that checks `/ready` would not. |
+| A query node, 200 ms for 30 s | Queries 111 to 178 | 452 to 493 | 2x: **missed** | Marked after 5 s. The generator avoids only silent nodes, so it probably kept sending it requests. |
 | The sequencer, 80 ms for 30 s | Commits 222 to 333 | 6,328, 5,177, then 989; 411 to 427 afterwards | 2x within 15 s: **missed** | Replaced after 7 s, by a node whose code was cold |
 | The catalog's leader, 200 ms for 30 s | Commits 411 to 427 | 4,078, then 502 and 371 | Met | Resigned after 4 s |
 | A store member, 200 ms for 25 s | Commits 438 | 898 to 1,019, and 817 afterwards | None | The median rose from 148 to 256 to 442, and did not return. The host withheld 23% of the sequencers' time; the causes were not separated. |
 | A store member is removed | Commits 817 | 1,235 and 3,594 | No failure: met | 14 s |
-| One zone is lost for 35 s | Commits 630 to 780 | 20,431, 14,516, 8,905; queries 32 to 68 | 5 s: **not shown** | The generator is no shipped client, and waits 20 s for a silent node. |
+| One zone is lost for 35 s | Commits 630 to 780 | 20,431, 14,516, 8,905; queries 32 to 68 | 5 s: **not shown** | The generator is no shipped client, and waits 20 s for a request that it has sent. |
 
 After the removal, one store member held the only copies of its zone for all six shards. Spreading over zones outranks even shares, so zones should have equal numbers of members.
