@@ -18,7 +18,7 @@ The upgrade is that of format 3. All nodes stop. The first new node renews the c
 version 4 in the root pointer, which old nodes refuse. No object is converted: a missing field means what it meant before.
 
 The next release has version 5 for the first reason. Its additions had been landed under version 4, and `bin/test-upgrade 32dfeac3` showed that a node of 0.5.0 then started on the upgraded warehouse,
-although it reads fragments and levels differently. A release whose nodes must not run beside the previous one's needs a new version, even if it converts nothing.
+although it reads fragments and levels differently. A release whose nodes must not run beside the previous one's needs a new version, even if it converts nothing. Release 0.7.0 has version 6 for that reason, from its first change on.
 
 Rules for an addition:
 

@@ -6,7 +6,7 @@ import dev.lockstep.common.LockstepException;
 /** The version of the storage format, carried by every pack and by the root pointer. */
 public final class FormatVersion {
   /** The version that this release writes. It also reads every earlier one. */
-  public static final int CURRENT = 5;
+  public static final int CURRENT = 6;
 
   private FormatVersion() {}
 
