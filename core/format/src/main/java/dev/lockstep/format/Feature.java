@@ -30,7 +30,10 @@ public enum Feature {
   DELETION_VECTORS(7),
 
   /** Tables share the file index of another, and the head holds its version. */
-  SHARED_INDEXES(8);
+  SHARED_INDEXES(8),
+
+  /** Schemas have structs, lists or maps. */
+  NESTED_COLUMNS(10);
 
   private final int bitIndex;
 

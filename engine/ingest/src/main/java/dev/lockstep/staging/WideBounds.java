@@ -47,7 +47,7 @@ final class WideBounds {
   private static boolean isRarelyFiltered(Column column, ColumnBounds bounds) {
     return switch (column.type().kind()) {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> false;
-      case FLOAT, DOUBLE, JSON, BLOB -> true;
+      case FLOAT, DOUBLE, JSON, BLOB, LIST, STRUCT, MAP -> true;
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL, VARCHAR, UUID -> bounds.hasNulls();
     };
   }

@@ -8,7 +8,6 @@ import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.schema.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -21,7 +20,7 @@ final class TestRows {
   /** Every kind, with each physical form of DECIMAL. */
   static final List<ColumnType> ALL_TYPES =
       Stream.concat(
-              Arrays.stream(TypeKind.values())
+              TypeKind.SCALARS.stream()
                   .filter(kind -> kind != TypeKind.DECIMAL)
                   .map(ColumnType::of),
               Stream.of(
@@ -122,6 +121,7 @@ final class TestRows {
         random.nextBytes(bytes);
         yield bytes;
       }
+      case LIST, STRUCT, MAP -> throw new IllegalArgumentException("type=" + type + " is nested");
       case UUID -> new UUID(random.nextLong(), random.nextLong());
       case DATE -> Timestamps.toLocalDateTime(micros).toLocalDate();
       case TIMESTAMP -> Timestamps.toLocalDateTime(micros);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A column of a result.
@@ -35,7 +34,7 @@ public record ResultColumn(String name, String type) {
               Integer.parseInt(requireNonNull(decimal.group(1))),
               Integer.parseInt(requireNonNull(decimal.group(2)))));
     }
-    return Stream.of(TypeKind.values())
+    return TypeKind.SCALARS.stream()
         .filter(kind -> kind != TypeKind.DECIMAL && kind.name().equals(type))
         .findFirst()
         .map(ColumnType::of);

@@ -91,7 +91,7 @@ public sealed interface Change {
   record CreateTable(TableName name, long tableId, TableSchema schema) implements WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
-      return schema.properties().getRequiredFeatures();
+      return schema.getRequiredFeatures();
     }
   }
 
@@ -99,7 +99,7 @@ public sealed interface Change {
   record AlterTable(TableTarget target, TableSchema schema) implements OnTable, WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
-      return schema.properties().getRequiredFeatures();
+      return schema.getRequiredFeatures();
     }
   }
 

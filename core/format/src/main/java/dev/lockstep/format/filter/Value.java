@@ -83,7 +83,8 @@ public final class Value implements Comparable<Value> {
       case FLOAT, DOUBLE -> ofDouble(((Number) value).doubleValue());
       case DECIMAL -> ofUnscaled(((BigDecimal) value).setScale(type.scale()).unscaledValue());
       case VARCHAR, JSON -> ofString((String) value);
-      case BLOB -> ofBytes((byte[]) value);
+      case BLOB, LIST -> ofBytes((byte[]) value);
+      case STRUCT, MAP -> throw type.kind().createNotStoredError();
       case UUID -> ofUuid((UUID) value);
       case DATE -> ofLong(((LocalDate) value).toEpochDay());
       case TIMESTAMP -> ofLong(Timestamps.toMicros((LocalDateTime) value));

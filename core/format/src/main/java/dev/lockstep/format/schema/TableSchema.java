@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import dev.lockstep.format.Feature;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +22,8 @@ import java.util.Set;
  * @param id increases by one with each schema change
  * @param minCompatibleId the oldest schema whose writers may still commit
  * @param lastColumnId the highest column id ever used, dropped columns included
+ * @param declaredColumns the columns as users see them
+ * @param columns the stored columns, in which a nested column is its {@link LeafColumns}
  * @param primaryKey column ids; empty for a table without a primary key
  * @param clustering column ids that the user declared; see {@link #getSortColumns}
  * @param minClusteredId compaction rewrites every file of an older schema, imported ones included
@@ -29,14 +33,39 @@ public record TableSchema(
     int id,
     int minCompatibleId,
     int lastColumnId,
+    List<Column> declaredColumns,
     List<Column> columns,
     List<Integer> primaryKey,
     List<Integer> clustering,
     int minClusteredId,
     List<Rollup> rollups,
     TableProperties properties) {
+  public TableSchema(
+      int id,
+      int minCompatibleId,
+      int lastColumnId,
+      List<Column> declaredColumns,
+      List<Integer> primaryKey,
+      List<Integer> clustering,
+      int minClusteredId,
+      List<Rollup> rollups,
+      TableProperties properties) {
+    this(
+        id,
+        minCompatibleId,
+        lastColumnId,
+        declaredColumns,
+        List.of(),
+        primaryKey,
+        clustering,
+        minClusteredId,
+        rollups,
+        properties);
+  }
+
   public TableSchema {
-    columns = List.copyOf(columns);
+    declaredColumns = List.copyOf(declaredColumns);
+    columns = List.copyOf(LeafColumns.listLeaves(declaredColumns));
     primaryKey = List.copyOf(primaryKey);
     clustering = List.copyOf(clustering);
     rollups = List.copyOf(rollups);
@@ -47,7 +76,7 @@ public record TableSchema(
       checkArgument(
           ids.add(column.id()) && column.id() <= lastColumnId, "invalid column id=%s", column.id());
       checkArgument(
-          names.add(Identifiers.normalize(column.name())),
+          column.parent() != null || names.add(Identifiers.normalize(column.name())),
           "duplicate column name '%s'",
           column.name());
       checkArgument(
@@ -79,10 +108,10 @@ public record TableSchema(
    * nullable.
    */
   public TableSchema evolve(List<Column> newColumns, List<Integer> newClustering) {
+    List<Column> leaves = LeafColumns.listLeaves(newColumns);
     boolean compatible =
-        newColumns.containsAll(columns)
-            && newColumns.stream()
-                .allMatch(column -> column.nullable() || columns.contains(column));
+        leaves.containsAll(columns)
+            && leaves.stream().allMatch(column -> column.nullable() || columns.contains(column));
     return new TableSchema(
         id + 1,
         compatible ? minCompatibleId : id + 1,
@@ -101,7 +130,7 @@ public record TableSchema(
         id + 1,
         minCompatibleId,
         lastColumnId,
-        columns,
+        declaredColumns,
         primaryKey,
         newClustering,
         id + 1,
@@ -115,7 +144,7 @@ public record TableSchema(
         id + 1,
         id + 1,
         lastColumnId,
-        columns,
+        declaredColumns,
         primaryKey,
         clustering,
         minClusteredId,
@@ -129,7 +158,7 @@ public record TableSchema(
         id + 1,
         minCompatibleId,
         lastColumnId,
-        columns,
+        declaredColumns,
         primaryKey,
         clustering,
         minClusteredId,
@@ -148,7 +177,7 @@ public record TableSchema(
             ? minCompatibleId
             : id + 1,
         lastColumnId,
-        columns,
+        declaredColumns,
         primaryKey,
         clustering,
         minClusteredId,
@@ -162,7 +191,7 @@ public record TableSchema(
         id,
         minCompatibleId,
         Math.max(lastColumnId, findLastColumnId(hiddenColumns)),
-        ImmutableList.<Column>builder().addAll(columns).addAll(hiddenColumns).build(),
+        ImmutableList.<Column>builder().addAll(declaredColumns).addAll(hiddenColumns).build(),
         primaryKey,
         clustering,
         minClusteredId,
@@ -171,7 +200,7 @@ public record TableSchema(
   }
 
   private static int findLastColumnId(List<Column> columns) {
-    return columns.stream().mapToInt(Column::id).max().orElse(0);
+    return LeafColumns.listLeaves(columns).stream().mapToInt(Column::id).max().orElse(0);
   }
 
   public boolean hasPrimaryKey() {
@@ -203,12 +232,29 @@ public record TableSchema(
     return values;
   }
 
+  public boolean hasNestedColumns() {
+    for (Column column : declaredColumns) {
+      if (column.isNested()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public FeatureSet getRequiredFeatures() {
+    return properties
+        .getRequiredFeatures()
+        .plus(hasNestedColumns() ? FeatureSet.of(Feature.NESTED_COLUMNS) : FeatureSet.NONE);
+  }
+
+  /** Finds one of the {@link #declaredColumns}. */
   public Optional<Column> findColumn(String name) {
-    return columns.stream()
+    return declaredColumns.stream()
         .filter(column -> Ascii.equalsIgnoreCase(column.name(), name))
         .findFirst();
   }
 
+  /** Finds one of the stored {@link #columns}. */
   public Optional<Column> findColumn(int columnId) {
     // Ids are consecutive from 1 until a column is dropped. Every scan calls this for each filter.
     if (columnId > 0 && columnId <= columns.size() && columns.get(columnId - 1).id() == columnId) {
@@ -247,7 +293,7 @@ public record TableSchema(
     if (hasPrimaryKey()) {
       return getKeyColumns();
     }
-    for (Column column : columns) {
+    for (Column column : declaredColumns) {
       if (column.type().kind() == TypeKind.TIMESTAMP
           || column.type().kind() == TypeKind.TIMESTAMPTZ) {
         return List.of(column);
@@ -264,7 +310,7 @@ public record TableSchema(
         .setId(id)
         .setMinCompatibleId(minCompatibleId)
         .setLastColumnId(lastColumnId)
-        .addAllColumns(Lists.transform(columns, Column::toProto))
+        .addAllColumns(Lists.transform(declaredColumns, Column::toProto))
         .addAllPrimaryKey(primaryKey)
         .addAllClustering(clustering)
         .setMinClusteredId(minClusteredId)

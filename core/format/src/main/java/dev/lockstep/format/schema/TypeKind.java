@@ -22,9 +22,18 @@ public enum TypeKind {
   JSON(11, String.class),
   DATE(12, LocalDate.class),
   TIMESTAMP(13, LocalDateTime.class),
-  TIMESTAMPTZ(14, Instant.class);
+  TIMESTAMPTZ(14, Instant.class),
+  /** A stored list has scalars or lists as elements, and is encoded by {@link ListWriter}. */
+  LIST(15, byte[].class),
+  /** Stored as {@link LeafColumns}, so it has no values of its own. */
+  STRUCT(16, Void.class),
+  /** Stored as {@link LeafColumns}, so it has no values of its own. */
+  MAP(17, Void.class);
 
   private static final List<TypeKind> KINDS = List.of(values());
+
+  public static final List<TypeKind> SCALARS =
+      KINDS.stream().filter(kind -> !kind.isNested()).toList();
 
   private final int code;
   private final Class<?> javaClass;
@@ -41,6 +50,15 @@ public enum TypeKind {
 
   public Class<?> getJavaClass() {
     return javaClass;
+  }
+
+  public boolean isNested() {
+    return this == LIST || this == STRUCT || this == MAP;
+  }
+
+  /** Returns the error for a declared type where only that of a leaf column can occur. */
+  public IllegalArgumentException createNotStoredError() {
+    return new IllegalArgumentException("no leaf column has kind=" + this);
   }
 
   static TypeKind fromCode(int code) {

@@ -28,7 +28,18 @@ public record ShardKey(String columnName, Kind kind) {
           case SMALLINT, INTEGER, BIGINT -> Optional.of(Kind.INTEGER);
           case VARCHAR -> Optional.of(Kind.TEXT);
           case UUID -> Optional.of(Kind.UUID);
-          case BOOLEAN, FLOAT, DOUBLE, DECIMAL, JSON, BLOB, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          case BOOLEAN,
+              FLOAT,
+              DOUBLE,
+              DECIMAL,
+              JSON,
+              BLOB,
+              DATE,
+              TIMESTAMP,
+              TIMESTAMPTZ,
+              LIST,
+              STRUCT,
+              MAP ->
               Optional.empty();
         };
     return kind.map(found -> new ShardKey(column.name(), found));

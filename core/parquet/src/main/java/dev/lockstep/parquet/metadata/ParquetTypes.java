@@ -37,7 +37,8 @@ public final class ParquetTypes {
           type.precision() <= 9
               ? Type.INT32
               : type.precision() <= 18 ? Type.INT64 : Type.FIXED_LEN_BYTE_ARRAY;
-      case VARCHAR, JSON, BLOB -> Type.BYTE_ARRAY;
+      case VARCHAR, JSON, BLOB, LIST -> Type.BYTE_ARRAY;
+      case STRUCT, MAP -> throw type.kind().createNotStoredError();
       case UUID -> Type.FIXED_LEN_BYTE_ARRAY;
     };
   }
@@ -59,7 +60,8 @@ public final class ParquetTypes {
       element.setType_length(type.kind() == TypeKind.UUID ? UUID_BYTES : LONG_DECIMAL_BYTES);
     }
     return switch (type.kind()) {
-      case BOOLEAN, INTEGER, BIGINT, FLOAT, DOUBLE, BLOB -> element;
+      case BOOLEAN, INTEGER, BIGINT, FLOAT, DOUBLE, BLOB, LIST -> element;
+      case STRUCT, MAP -> throw type.kind().createNotStoredError();
       case SMALLINT ->
           element
               .setConverted_type(ConvertedType.INT_16)

@@ -23,6 +23,7 @@ public final class ChunkStatistics {
           TypeKind.DOUBLE,
           TypeKind.DECIMAL,
           TypeKind.BLOB,
+          TypeKind.LIST,
           TypeKind.JSON);
 
   private final ColumnBuffer values;

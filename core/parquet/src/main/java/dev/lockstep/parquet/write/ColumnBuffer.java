@@ -212,7 +212,8 @@ public final class ColumnBuffer {
       case DOUBLE -> addDouble((Double) value);
       case DECIMAL -> addDecimal(((BigDecimal) value).setScale(column.type().scale()));
       case VARCHAR, JSON -> addString((String) value);
-      case BLOB -> addBytes((byte[]) value);
+      case BLOB, LIST -> addBytes((byte[]) value);
+      case STRUCT, MAP -> throw column.type().kind().createNotStoredError();
       case UUID -> addBytes(Value.ofUuid((UUID) value).bytes().toByteArray());
       case DATE -> addInt(Math.toIntExact(((LocalDate) value).toEpochDay()));
       case TIMESTAMP -> addLong(Timestamps.toMicros((LocalDateTime) value));

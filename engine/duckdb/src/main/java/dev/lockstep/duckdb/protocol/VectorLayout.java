@@ -36,7 +36,7 @@ public final class VectorLayout {
   /** The driver's table functions cannot return UUID, JSON or BLOB, so these are text too. */
   public static boolean isText(ColumnType type) {
     return switch (type.kind()) {
-      case VARCHAR, UUID, JSON, BLOB -> true;
+      case VARCHAR, UUID, JSON, BLOB, LIST -> true;
       default -> false;
     };
   }
@@ -50,7 +50,8 @@ public final class VectorLayout {
       case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
       case DECIMAL ->
           type.precision() <= 4 ? 2 : type.precision() <= 9 ? 4 : type.precision() <= 18 ? 8 : 16;
-      case VARCHAR, UUID, JSON, BLOB -> 16;
+      case VARCHAR, UUID, JSON, BLOB, LIST -> 16;
+      case STRUCT, MAP -> throw type.kind().createNotStoredError();
     };
   }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +140,7 @@ public final class DelimitedColumnReader implements ColumnReader {
         }
         yield fits;
       }
-      case FLOAT, JSON, BLOB, UUID -> false;
+      case FLOAT, JSON, BLOB, UUID, LIST, STRUCT, MAP -> false;
     };
   }
 

@@ -65,6 +65,7 @@ public final class TextValues {
       case DECIMAL -> numbers.parseDecimal(trim(text), type);
       case BLOB -> parseBytes(trim(text));
       case UUID -> parseUuid(trim(text));
+      case LIST, STRUCT, MAP -> throw new InvalidInputException("expected a scalar value");
       case DATE, TIMESTAMP, TIMESTAMPTZ -> temporals.parseTemporal(trim(text), kind);
     };
   }

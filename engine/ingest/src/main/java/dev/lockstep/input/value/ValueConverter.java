@@ -123,6 +123,7 @@ public final class ValueConverter {
           // A producer of rows may reuse its array.
           case BLOB -> value instanceof byte[] bytes ? bytes.clone() : null;
           case UUID -> toUuid(value);
+          case LIST, STRUCT, MAP -> null;
           case DATE, TIMESTAMP, TIMESTAMPTZ -> Temporals.convertValue(value, kind, times);
         };
     if (converted == null) {

@@ -219,7 +219,7 @@ final class FileWeights {
   }
 
   static List<Column> listStringColumns(List<Column> columns) {
-    Set<TypeKind> kinds = Set.of(TypeKind.VARCHAR, TypeKind.JSON, TypeKind.BLOB);
+    Set<TypeKind> kinds = Set.of(TypeKind.VARCHAR, TypeKind.JSON, TypeKind.BLOB, TypeKind.LIST);
     return columns.stream().filter(column -> kinds.contains(column.type().kind())).toList();
   }
 

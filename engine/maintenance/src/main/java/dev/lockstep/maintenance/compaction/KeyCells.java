@@ -32,7 +32,19 @@ final class KeyCells {
   static boolean supportsType(TypeKind kind) {
     return switch (kind) {
       case SMALLINT, INTEGER, BIGINT, VARCHAR, UUID -> true;
-      case BOOLEAN, FLOAT, DOUBLE, DECIMAL, JSON, BLOB, DATE, TIMESTAMP, TIMESTAMPTZ -> false;
+      case BOOLEAN,
+          FLOAT,
+          DOUBLE,
+          DECIMAL,
+          JSON,
+          BLOB,
+          DATE,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          LIST,
+          STRUCT,
+          MAP ->
+          false;
     };
   }
 

@@ -30,7 +30,7 @@ final class PolicyValues {
     return switch (type.kind()) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL, VARCHAR, UUID -> true;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
-      case FLOAT, DOUBLE, BLOB, JSON -> false;
+      case FLOAT, DOUBLE, BLOB, JSON, LIST, STRUCT, MAP -> false;
     };
   }
 
@@ -67,7 +67,7 @@ final class PolicyValues {
       case TIMESTAMPTZ ->
           Optional.of(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant())
               .filter(PolicyValues::hasWholeMicros);
-      case FLOAT, DOUBLE, BLOB, JSON -> Optional.empty();
+      case FLOAT, DOUBLE, BLOB, JSON, LIST, STRUCT, MAP -> Optional.empty();
     };
   }
 

@@ -162,7 +162,7 @@ final class VectorBuilder {
       ByteBuffer words = ByteBuffer.wrap(bytes, offset, length);
       return new UUID(words.getLong(), words.getLong());
     }
-    return type == TypeKind.BLOB
+    return type == TypeKind.BLOB || type == TypeKind.LIST
         ? ByteString.copyFrom(bytes, offset, length)
         : new String(bytes, offset, length, UTF_8);
   }

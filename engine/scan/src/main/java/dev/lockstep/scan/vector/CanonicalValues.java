@@ -32,7 +32,8 @@ public final class CanonicalValues {
       case DATE -> LocalDate.ofEpochDay((Long) value);
       case TIMESTAMP -> Timestamps.toLocalDateTime((Long) value);
       case TIMESTAMPTZ -> Timestamps.toInstant((Long) value);
-      case BLOB -> ((ByteString) value).toByteArray();
+      case BLOB, LIST -> ((ByteString) value).toByteArray();
+      case STRUCT, MAP -> throw type.kind().createNotStoredError();
       case BIGINT, DOUBLE, VARCHAR, JSON, UUID -> value;
     };
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.scan.vector;
 
 import dev.lockstep.format.schema.TypeKind;
+import java.util.UUID;
 
 /** The array in which a {@link Vector} holds its values. */
 public enum Layout {
@@ -9,9 +10,9 @@ public enum Layout {
   /** FLOAT and DOUBLE. */
   DOUBLES,
   /**
-   * VARCHAR and JSON as {@code String}, BLOB as {@code ByteString}, and {@code UUID}. Also a
-   * HUGEINT or an unscaled DECIMAL as {@code BigInteger}, in a vector in which one value exceeds 64
-   * bits.
+   * VARCHAR and JSON as {@code String}, BLOB and LIST as {@code ByteString}, and {@code UUID}. Also
+   * a HUGEINT or an unscaled DECIMAL as {@code BigInteger}, in a vector in which one value exceeds
+   * 64 bits.
    */
   OBJECTS;
 
@@ -20,7 +21,8 @@ public enum Layout {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ -> LONGS;
       case FLOAT, DOUBLE -> DOUBLES;
-      case VARCHAR, JSON, BLOB, UUID -> OBJECTS;
+      case VARCHAR, JSON, BLOB, UUID, LIST -> OBJECTS;
+      case STRUCT, MAP -> throw kind.createNotStoredError();
     };
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.transaction.dml;
 import dev.lockstep.format.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * A way in which DuckDB's cast changes a value that a load refuses. It repeats a rule of {@link
@@ -68,7 +69,7 @@ record ValueLoss(String condition, String reason) {
   static boolean affectsTypedValues(ColumnType type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT, DECIMAL, BOOLEAN, DATE, TIMESTAMP -> true;
-      case FLOAT, DOUBLE, TIMESTAMPTZ, JSON, VARCHAR, BLOB, UUID -> false;
+      case FLOAT, DOUBLE, TIMESTAMPTZ, JSON, VARCHAR, BLOB, UUID, LIST, STRUCT, MAP -> false;
     };
   }
 
@@ -108,7 +109,7 @@ record ValueLoss(String condition, String reason) {
       case TIMESTAMP -> List.of(SHORT_YEAR, OFFSET);
       case TIMESTAMPTZ -> List.of(SHORT_YEAR, ZONE_ABBREVIATION);
       case JSON -> List.of(MALFORMED_JSON);
-      case VARCHAR, BLOB, UUID -> List.of();
+      case VARCHAR, BLOB, UUID, LIST, STRUCT, MAP -> List.of();
     };
   }
 }

@@ -7,7 +7,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.sql.lexer.Token;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,9 +52,7 @@ public final class TypeParser {
     TypeKind kind =
         acceptKind(cursor)
             .orElseThrow(
-                () ->
-                    cursor.createSyntaxError(
-                        "one of the column types " + Arrays.toString(TypeKind.values())));
+                () -> cursor.createSyntaxError("one of the column types " + TypeKind.SCALARS));
     ColumnType type = parseArguments(cursor, kind);
     cursor.rejectUnsupported("store nested values in a JSON column", "[", "ARRAY");
     return type;

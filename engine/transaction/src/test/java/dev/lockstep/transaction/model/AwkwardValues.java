@@ -22,6 +22,7 @@ final class AwkwardValues {
 
   static List<?> listValues(ColumnType type) {
     return switch (type.kind()) {
+      case LIST, STRUCT, MAP -> throw new IllegalArgumentException("the type is nested");
       case BOOLEAN -> List.of(false, true);
       case SMALLINT -> List.of(Short.MIN_VALUE, (short) -1, (short) 0, (short) 1, Short.MAX_VALUE);
       case INTEGER -> List.of(Integer.MIN_VALUE, -1, 0, 1, 255, 256, Integer.MAX_VALUE);

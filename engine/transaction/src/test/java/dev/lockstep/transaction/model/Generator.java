@@ -89,9 +89,7 @@ final class Generator {
 
   private ModelColumn generateColumn(String name, boolean isKey) {
     TypeKind kind =
-        pick(
-            random,
-            Stream.of(TypeKind.values()).filter(k -> !isKey || k != TypeKind.JSON).toList());
+        pick(random, TypeKind.SCALARS.stream().filter(k -> !isKey || k != TypeKind.JSON).toList());
     ColumnType type = kind == TypeKind.DECIMAL ? ColumnType.ofDecimal(9, 2) : ColumnType.of(kind);
     return new ModelColumn(++columnCount, name, type);
   }

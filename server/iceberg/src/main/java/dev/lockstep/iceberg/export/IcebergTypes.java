@@ -57,6 +57,7 @@ final class IcebergTypes {
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case TIMESTAMPTZ -> Types.TimestampType.withZone();
+      case LIST, STRUCT, MAP -> throw new IllegalArgumentException("type=" + type + " is nested");
     };
   }
 
@@ -106,6 +107,7 @@ final class IcebergTypes {
           case BLOB -> value.bytes().asReadOnlyByteBuffer();
           // Iceberg orders NaN and -0.0 differently.
           case FLOAT, DOUBLE -> null;
+          case LIST, STRUCT, MAP -> null;
         };
     return Optional.ofNullable(bound).map(_ -> Conversions.toByteBuffer(convertType(type), bound));
   }

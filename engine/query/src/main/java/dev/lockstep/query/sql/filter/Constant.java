@@ -41,7 +41,7 @@ public sealed interface Constant {
         case TIMESTAMP -> new Temporal(Timestamps.toMicros((LocalDateTime) value));
         case TIMESTAMPTZ -> new Temporal(Timestamps.toMicros((Instant) value));
         case BOOLEAN, VARCHAR, BLOB, UUID -> new Other(kind, Value.of(ColumnType.of(kind), value));
-        case JSON -> new Unknown();
+        case JSON, LIST, STRUCT, MAP -> new Unknown();
       };
     } catch (ArithmeticException _) {
       return new Unknown(); // An infinite date or timestamp.

@@ -213,7 +213,7 @@ public final class FilterSql {
       case VARCHAR -> value.bytes().isValidUtf8() ? value.bytes().toStringUtf8() : null;
       case BLOB -> value.bytes().toByteArray();
       case UUID -> value.getLength() == UUID_BYTES ? decodeUuid(value) : null;
-      case JSON -> null;
+      case JSON, LIST, STRUCT, MAP -> null;
       case DATE -> isCommonDay(value.toLong()) ? LocalDate.ofEpochDay(value.toLong()) : null;
       case TIMESTAMP -> isCommonTime(value) ? Timestamps.toLocalDateTime(value.toLong()) : null;
       case TIMESTAMPTZ -> isCommonTime(value) ? Timestamps.toInstant(value.toLong()) : null;
