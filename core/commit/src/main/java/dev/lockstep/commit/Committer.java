@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -264,7 +265,10 @@ public final class Committer {
       ConflictChecker checker,
       ConflictRecording recording) {
     DataPackState state =
-        uploader.attachOrUpload(attempt.getStagingPrefix(), dataPack, attempt.canAttachDataPack());
+        uploader.attachOrUpload(
+            attempt.getStagingPrefix(),
+            dataPack,
+            attempt.canAttachDataPack() && changeSet.canEmbedFiles());
     return submit(attempt, changeSet, state, checker, recording);
   }
 
@@ -274,22 +278,35 @@ public final class Committer {
       DataPackState dataPack,
       ConflictChecker checker,
       ConflictRecording recording) {
+    return finishAttempt(
+        attempt,
+        loop ->
+            loop.submitChanges(
+                attempt.toReference(),
+                changeSet,
+                dataPack,
+                translateFailures(attempt, checker),
+                recording));
+  }
+
+  /** Records a conflict that the writer has found by itself, and returns the key's outcome. */
+  public Outcome recordConflict(Attempt attempt, String message) {
+    return finishAttempt(attempt, loop -> loop.submitConflict(attempt.toReference(), message));
+  }
+
+  private Outcome finishAttempt(
+      Attempt attempt, Function<ValidationLoop, SequencerResponse> submission) {
     checkState(attempt.getFingerprint() != null, "attempt=%s was not resumed", attempt.getId());
     checkState(attempt.markFinished(), "attempt=%s was submitted or closed", attempt.getId());
     SequencerResponse response;
     try {
       response =
-          new ValidationLoop(
+          submission.apply(
+              new ValidationLoop(
                   request ->
                       sendAttemptRequest(attempt, addStorePositions(request), SUBMIT_TIMEOUT),
                   nodeReader,
-                  scheduler)
-              .submitChanges(
-                  attempt.toReference(),
-                  changeSet,
-                  dataPack,
-                  translateFailures(attempt, checker),
-                  recording);
+                  scheduler));
     } catch (RuntimeException e) {
       throw new LockstepException(
           ErrorCode.OUTCOME_UNKNOWN,

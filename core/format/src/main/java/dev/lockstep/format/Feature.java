@@ -33,7 +33,10 @@ public enum Feature {
   SHARED_INDEXES(8),
 
   /** Schemas have structs, lists or maps. */
-  NESTED_COLUMNS(10);
+  NESTED_COLUMNS(10),
+
+  /** Root manifests have branches and reverts. */
+  BRANCHES(16);
 
   private final int bitIndex;
 

@@ -175,6 +175,10 @@ final class PendingResults {
           case Change.DropView(var name) -> List.of(name.dataset());
           case Change.RenameTable(var target, var newName) ->
               List.of(target.name().dataset(), newName.dataset());
+          case Change.EditBranches _ ->
+              throw new LockstepException(
+                  ErrorCode.INVALID_REQUEST,
+                  "a query cannot see a pending statement on branches, or a pending REVERT; commit it first");
           case Change.Maintenance _ ->
               throw new LockstepException(
                   ErrorCode.DATA_CORRUPTED, "a pending result holds a maintenance change");

@@ -107,6 +107,18 @@ public final class ValidationLoop {
     return sendUntilDecided(submit, changeSet, checker);
   }
 
+  /** Makes the conflict {@code message} the outcome of the attempt's key. */
+  public SequencerResponse submitConflict(AttemptReference attempt, String message) {
+    return sequencer.apply(
+        SequencerRequest.newBuilder()
+            .setSubmit(
+                SubmitRequest.newBuilder()
+                    .setAttempt(attempt)
+                    .setChangeSet(ChangeSet.of().toBytes())
+                    .setConflictMessage(message)
+                    .setRecordsRowConflict(true)));
+  }
+
   private SequencerResponse sendUntilDecided(
       SubmitRequest.Builder submit, ChangeSet changeSet, ConflictChecker checker) {
     AttemptReference attempt = submit.getAttempt();

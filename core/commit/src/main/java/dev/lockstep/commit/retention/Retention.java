@@ -17,10 +17,14 @@ import dev.lockstep.commit.warehouse.PackHistory;
 import dev.lockstep.common.Backoff;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.Feature;
+import dev.lockstep.format.FeatureSet;
+import dev.lockstep.format.branch.Branch;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.RootPointer;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.root.VersionIndex;
 import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
@@ -336,15 +340,28 @@ public final class Retention {
         || !record.settings().isBackedUp()) {
       return record;
     }
-    long latestVersion = heads.readFromCatalog().version();
+    RootPointer latest = heads.readFromCatalog();
+    // A branch that is created after this read has a later base than `latest`.
+    List<Long> baseVersions = listBranchBases(latest);
     RetentionRecord rotated =
         record.rotate(
             policy,
             Intents.listIntents(catalog).stream()
                 .mapToLong(Intent::baseVersion)
-                .reduce(latestVersion, Math::min));
+                .reduce(latest.version(), Math::min),
+            baseVersions);
     backedUpPins = rotated;
     return rotated;
+  }
+
+  private List<Long> listBranchBases(RootPointer pointer) {
+    return FeatureSet.of(Feature.BRANCHES).minus(pointer.requiredFeatures()).isEmpty()
+        ? Branch.listBaseVersions(Snapshot.open(createStoreReader(), pointer))
+        : List.of();
+  }
+
+  private NodeReader createStoreReader() {
+    return new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
   }
 
   /** Throws {@code DATA_CORRUPTED} if a catalog restore would not find the current settings. */
@@ -497,13 +514,14 @@ public final class Retention {
           settings.policy() == null ? settings.withPolicy(initialPolicy) : settings,
           0);
     }
-    NodeReader reader = new NodeFetcher(new ConcurrentRangeReader(store::getRange, scheduler));
+    NodeReader reader = createStoreReader();
     VersionIndex index = new VersionIndex(reader, Head.read(reader, pointer));
     List<VersionSet> needed = new ArrayList<>();
     needed.add(RetainedBackups.readLatest(store).orElse(VersionSet.from(0)));
     // An old copy of the catalog can have retained more than the backup.
     needed.add(VersionSet.from(pointer.version()));
     settings.tags().values().forEach(version -> needed.add(VersionSet.of(version)));
+    listBranchBases(pointer).forEach(version -> needed.add(VersionSet.of(version)));
     return RetentionRecord.createPinned(
         VersionSet.fromIndex(index).intersect(VersionSet.union(needed)),
         0,

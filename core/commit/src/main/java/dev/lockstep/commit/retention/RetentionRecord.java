@@ -206,11 +206,13 @@ record RetentionRecord(
 
   /**
    * Closes the open generation, which has lasted for the rotation interval, and drops expired ones.
-   * The next one holds {@code firstVersion} and all later versions.
+   * The next one holds {@code firstVersion}, all later versions, and {@code branchBases}.
    */
-  RetentionRecord rotate(RetentionPolicy policy, long firstVersion) {
+  RetentionRecord rotate(RetentionPolicy policy, long firstVersion, List<Long> branchBases) {
+    List<VersionSet> held = new ArrayList<>(Lists.transform(branchBases, VersionSet::of));
+    held.add(VersionSet.from(firstVersion));
     Deque<Generation> kept = new ArrayDeque<>();
-    kept.add(new Generation(Duration.ZERO, VersionSet.from(firstVersion)));
+    kept.add(new Generation(Duration.ZERO, VersionSet.union(held)));
     Duration age = Duration.ZERO;
     for (Generation generation : generations.reversed()) {
       if (age.compareTo(policy.period().plus(policy.getSlack())) >= 0) {

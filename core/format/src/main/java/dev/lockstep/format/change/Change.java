@@ -68,7 +68,7 @@ public sealed interface Change {
     };
   }
 
-  /** A change that adds no entry to a table, and so references no file. */
+  /** A change that adds no entry to a table. */
   sealed interface WithoutEntries extends Change {}
 
   /** A change to the files or the definition of an existing table. */
@@ -220,6 +220,17 @@ public sealed interface Change {
       return OnTable.super
           .getRequiredFeatures()
           .plus(index == null ? FeatureSet.NONE : FeatureSet.of(Feature.SHARED_INDEXES));
+    }
+  }
+
+  /** Changes a branch, or records a revert. */
+  record EditBranches(BranchChange change) implements WithoutEntries {
+    @Override
+    public FeatureSet getRequiredFeatures() {
+      FeatureSet features = FeatureSet.of(Feature.BRANCHES);
+      return change instanceof BranchChange.WriteBranch write
+          ? features.plus(write.commit().getRequiredFeatures())
+          : features;
     }
   }
 

@@ -77,6 +77,8 @@ final class ChangeCodec {
       case Change.RestoreEntries restore -> proto.setRestoreEntries(encodeRestore(restore));
       case Change.AdoptEntries(var target) -> proto.setAdoptEntries(target.toProto());
       case Change.Compact compact -> proto.setCompact(encodeCompact(compact));
+      case Change.EditBranches(var branchChange) ->
+          proto.setBranchChange(BranchChangeCodec.encode(branchChange));
       case Change.Checkpoint(long packsBefore, long checkpointsBefore) ->
           proto
               .getCheckpointBuilder()
@@ -175,6 +177,8 @@ final class ChangeCodec {
                   ends -> Range.closedOpen(ends.get(0), ends.get(1))),
               Lists.transform(proto.getExpire().getObjectsList(), ObjectRecord::fromProto));
       case RELEASE_DROPPED_TABLES -> new Change.ReleaseDroppedTables();
+      case BRANCH_CHANGE ->
+          new Change.EditBranches(BranchChangeCodec.decode(proto.getBranchChange()));
       case KIND_NOT_SET -> throw Messages.createUnknownKindError("Change");
     };
   }

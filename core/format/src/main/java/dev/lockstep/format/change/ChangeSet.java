@@ -27,7 +27,12 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
   }
 
   public boolean isMaintenance() {
-    return !changes.isEmpty() && changes.stream().allMatch(Change.Maintenance.class::isInstance);
+    return !changes.isEmpty()
+        && changes.stream()
+            .allMatch(
+                change ->
+                    change instanceof Change.Maintenance
+                        || change instanceof Change.EditBranches(BranchChange.CheckBranch _));
   }
 
   public FeatureSet getRequiredFeatures() {
@@ -83,6 +88,25 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
         .map(TableTarget::name)
         .distinct()
         .toList();
+  }
+
+  public List<BranchChange> listBranchChanges() {
+    List<BranchChange> branchChanges = new ArrayList<>();
+    for (Change change : changes) {
+      if (change instanceof Change.EditBranches(var branchChange)) {
+        branchChanges.add(branchChange);
+      }
+    }
+    return branchChanges;
+  }
+
+  /** Returns whether the files of the commit can move into the sequencer's metadata pack. */
+  public boolean canEmbedFiles() {
+    return listBranchChanges().stream()
+        .noneMatch(
+            change ->
+                change instanceof BranchChange.WriteBranch
+                    || change instanceof BranchChange.CheckBranch);
   }
 
   /** Returns the row writes of users, in order. */

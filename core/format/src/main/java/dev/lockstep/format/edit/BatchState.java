@@ -50,11 +50,13 @@ record BatchState(
     List<BatchState> states = new ArrayList<>();
     for (BatchState previous = this; previous.version < lastVersion; previous = states.getLast()) {
       long emptyVersion = previous.version + 1;
+      RootManifest previousRoot = writer.read(previous.root, RootManifest.CODEC);
       RootManifest manifest =
           new RootManifest(
               new CommitInfo(
                   emptyVersion, Timestamps.toInstant(timestampMicros), "", "", true, List.of()),
-              writer.read(previous.root, RootManifest.CODEC).datasets());
+              previousRoot.datasets(),
+              previousRoot.branchIndex());
       writer.supersede(previous.root);
       states.add(withRoot(emptyVersion, writer.write(RootManifest.CODEC, manifest)));
     }

@@ -33,6 +33,7 @@ import dev.lockstep.format.tree.TreeType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -65,6 +66,7 @@ final class CommitEditor {
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
   private @Nullable NodeRef sourceHolds;
+  private @Nullable NodeRef branchIndex;
 
   CommitEditor(
       PackWriter pack,
@@ -78,8 +80,9 @@ final class CommitEditor {
     this.writer = pack.openScope(PackWriter.SHARED_SCOPE, source);
     this.base = base;
     this.version = version;
-    this.namespace =
-        new NamespaceEditor(pack, source, writer.read(base.root(), RootManifest.CODEC).datasets());
+    RootManifest baseRoot = writer.read(base.root(), RootManifest.CODEC);
+    this.namespace = new NamespaceEditor(pack, source, baseRoot.datasets());
+    this.branchIndex = baseRoot.branchIndex();
     this.root =
         new RootEditor(
             namespace,
@@ -131,7 +134,9 @@ final class CommitEditor {
 
   /** Moves the changes, which must be confined to datasets, onto a later state and its ledger. */
   void rebase(BatchState later, LedgerEditor laterLedger) {
-    namespace.rebase(writer.read(later.root(), RootManifest.CODEC).datasets());
+    RootManifest laterRoot = writer.read(later.root(), RootManifest.CODEC);
+    namespace.rebase(laterRoot.datasets());
+    branchIndex = laterRoot.branchIndex();
     ledger = laterLedger;
     versionIndex = later.versionIndex();
     droppedTables = later.droppedTables();
@@ -165,6 +170,7 @@ final class CommitEditor {
     droppedTables = DROPPED_TABLES.update(writer, droppedTables, dropped);
 
     long timestampMicros = Math.max(previous.timestampMicros(), Timestamps.toMicros(now));
+    editBranches(changeSet, Timestamps.toInstant(timestampMicros));
     CommitInfo commit =
         new CommitInfo(
             version,
@@ -174,9 +180,24 @@ final class CommitEditor {
             changeSet.isMaintenance(),
             List.copyOf(root.changedTables));
     writer.supersede(previous.root());
-    NodeRef rootRef = writer.write(RootManifest.CODEC, new RootManifest(commit, datasets));
+    NodeRef rootRef =
+        writer.write(RootManifest.CODEC, new RootManifest(commit, datasets, branchIndex));
     return new BatchState(
         version, timestampMicros, rootRef, versionIndex, droppedTables, outcomes, sourceHolds);
+  }
+
+  /** Runs after the tables have taken their references, so that a published file keeps one. */
+  private void editBranches(ChangeSet changeSet, Instant now) {
+    BranchEditor editor = new BranchEditor(writer, version, now, versionIndex);
+    NodeRef edited = editor.applyChanges(branchIndex, changeSet);
+    if (!Objects.equals(edited, branchIndex)) {
+      if (!ledger.addReferences(
+          writer, ReferenceChange.listForEntries(editor.addedEntries, 1), version)) {
+        throw new ChangeRefusedException("the previous check of the branch", "has expired");
+      }
+      releaseReferences(ReferenceChange.listForEntries(editor.removedEntries, -1));
+      branchIndex = edited;
+    }
   }
 
   Map<String, Optional<Dataset>> getChangedDatasets() {
@@ -221,6 +242,7 @@ final class CommitEditor {
     droppedTables = moveTree(mover, droppedTables);
     outcomes = moveTree(mover, outcomes);
     sourceHolds = moveTree(mover, sourceHolds);
+    branchIndex = moveTree(mover, branchIndex);
   }
 
   private static @Nullable NodeRef moveTree(UnaryOperator<NodeRef> mover, @Nullable NodeRef ref) {

@@ -118,7 +118,7 @@ public final class HeadEditor {
             0, Timestamps.toInstant(timestampMicros), "", "create the warehouse", true, List.of());
     NodeRef root =
         pack.openScope(PackWriter.SHARED_SCOPE, noNodes)
-            .write(RootManifest.CODEC, new RootManifest(commit, null));
+            .write(RootManifest.CODEC, new RootManifest(commit, null, null));
     HeadEditor editor =
         new HeadEditor(
             noNodes,

@@ -77,7 +77,7 @@ record HoldEditor(NodeWriter writer, @Nullable NodeRef versionIndex, long versio
     return SourceHold.TREE.update(writer, root, edits);
   }
 
-  private boolean hasVersionBetween(long start, long end) {
+  boolean hasVersionBetween(long start, long end) {
     return !VersionIndex.TREE
         .listRange(writer, versionIndex, VersionIndex.toKey(start), VersionIndex.toKey(end), 1)
         .isEmpty();

@@ -55,7 +55,10 @@ public final class ProvisionalSnapshots {
             false,
             List.copyOf(editor.changedTables));
     NodeWriter writer = pack.openScope(PackWriter.SHARED_SCOPE, base.getReader());
+    NodeRef branchIndex =
+        new BranchEditor(writer, version, commit.timestamp(), /* versionIndex= */ null)
+            .applyChanges(baseRoot.branchIndex(), changeSet);
     return base.openLayer(
-        writer, writer.write(RootManifest.CODEC, new RootManifest(commit, datasets)));
+        writer, writer.write(RootManifest.CODEC, new RootManifest(commit, datasets, branchIndex)));
   }
 }

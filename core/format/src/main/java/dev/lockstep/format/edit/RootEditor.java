@@ -1,5 +1,6 @@
 package dev.lockstep.format.edit;
 
+import dev.lockstep.format.change.BranchChange;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
@@ -19,6 +20,7 @@ import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.SharedIndex;
 import dev.lockstep.format.table.TableEditor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -72,6 +74,9 @@ final class RootEditor {
 
   /** Names of added tables that were unused before this commit. */
   private final Set<TableName> newNames = new HashSet<>();
+
+  /** By key, the first versions of the objects of the branches that this commit publishes. */
+  private final Map<String, Long> publishedObjectVersions = new HashMap<>();
 
   RootEditor(NamespaceEditor namespace, long version, long packVersion, long epochSecond) {
     this.packVersion = packVersion;
@@ -127,7 +132,11 @@ final class RootEditor {
           policies.copyPolicies(copy, open(copy.target()).editor.getSchema());
       case Change.WriteRows(var target, var contents, var keyHashes) ->
           addedEntries.addAll(
-              markChanged(openCompatible(target)).addUserEntries(contents, keyHashes, packVersion));
+              markChanged(openCompatible(target))
+                  .addUserEntries(contents, keyHashes, this::getObjectVersion));
+      case Change.EditBranches(BranchChange.PublishBranch publish) ->
+          publishedObjectVersions.putAll(publish.objectVersionsByKey());
+      case Change.EditBranches _ -> {} // BranchEditor applies it.
       case Change.RestoreEntries restore -> restoreEntries(restore);
       case Change.Compact compact -> compact(compact);
       case Change.AdoptEntries(var target) -> adoptEntries(target);
@@ -149,6 +158,12 @@ final class RootEditor {
       }
     }
     namespace.writeRelationTrees();
+  }
+
+  private long getObjectVersion(FileLocation file) {
+    return file.isInMetadataPack()
+        ? packVersion
+        : publishedObjectVersions.getOrDefault(file.objectKey(), version);
   }
 
   private OpenTable open(TableTarget target) {

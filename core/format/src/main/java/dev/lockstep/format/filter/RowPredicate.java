@@ -25,10 +25,7 @@ public record RowPredicate(
   /** Stored by format version 1. A row on which it fails does not match. */
   public record LegacySql(String sql) implements Residual {}
 
-  /**
-   * Narrows a read for its writer's own conflict check. It may fail, and is never stored: whoever
-   * decodes the predicate takes every row of the filter as possibly read.
-   */
+  /** Narrows a read for the exact conflict check. It may fail, so no table stores it. */
   public record TransientSql(String sql) implements Residual {}
 
   /** Each level of AND and OR is two nested messages, and protobuf parsers allow 100 by default. */
@@ -102,8 +99,10 @@ public record RowPredicate(
         SchemaProtos.RowPredicate.newBuilder()
             .setFilter(FilterProtos.toProto(filter))
             .setHasExactFilter(hasExactFilter());
-    if (residual instanceof LegacySql(String sql)) {
-      proto.setSql(sql);
+    switch (residual) {
+      case LegacySql(String sql) -> proto.setSql(sql);
+      case TransientSql(String sql) -> proto.setReadSql(sql);
+      case null -> {}
     }
     columnTypes.forEach(
         (columnId, type) -> proto.addColumnIds(columnId).addColumnTypes(type.toProto()));
@@ -116,7 +115,10 @@ public record RowPredicate(
       columnTypes.put(proto.getColumnIds(i), ColumnType.fromProto(proto.getColumnTypes(i)));
     }
     Residual residual =
-        proto.getSql().isEmpty() ? new TransientSql("TRUE") : new LegacySql(proto.getSql());
+        proto.getSql().isEmpty()
+            // Read sets of formats 2 to 5 omit the expression.
+            ? new TransientSql(proto.getReadSql().isEmpty() ? "TRUE" : proto.getReadSql())
+            : new LegacySql(proto.getSql());
     return new RowPredicate(
         FilterProtos.fromProto(proto.getFilter()),
         columnTypes,

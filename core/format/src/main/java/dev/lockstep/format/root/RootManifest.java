@@ -11,16 +11,25 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One version of the warehouse. Through {@code datasets} it pins one version of every table. */
-public record RootManifest(CommitInfo commit, @Nullable NodeRef datasets) {
+/**
+ * One version of the warehouse. Through {@code datasets} it pins one version of every table.
+ *
+ * @param branchIndex a {@link dev.lockstep.format.branch.BranchIndex}, unless that would be empty
+ */
+public record RootManifest(
+    CommitInfo commit, @Nullable NodeRef datasets, @Nullable NodeRef branchIndex) {
   public static final NodeCodec<RootManifest> CODEC =
       new NodeCodec<>() {
         @Override
         public ByteString encode(RootManifest root, List<NodeRef> children) {
           if (root.datasets != null) {
             children.add(root.datasets);
+          }
+          if (root.branchIndex != null) {
+            children.add(root.branchIndex);
           }
           CommitInfo commit = root.commit;
           var proto =
@@ -29,7 +38,8 @@ public record RootManifest(CommitInfo commit, @Nullable NodeRef datasets) {
                   .setTimestampMicros(Timestamps.toMicros(commit.timestamp()))
                   .setKey(commit.key())
                   .setMessage(commit.message())
-                  .setMaintenance(commit.maintenance());
+                  .setMaintenance(commit.maintenance())
+                  .setHasBranchIndex(root.branchIndex != null);
           Map<String, RootProtos.RootManifest.ChangedTables.Builder> byDataset = new HashMap<>();
           for (TableName table : commit.changedTables()) {
             byDataset
@@ -50,6 +60,9 @@ public record RootManifest(CommitInfo commit, @Nullable NodeRef datasets) {
                           tables.getNamesList().stream()
                               .map(name -> new TableName(tables.getDataset(), name)))
                   .toList();
+          NodeRef first = children.hasNext() ? children.next() : null;
+          NodeRef last = children.hasNext() ? children.next() : first;
+          boolean hasOnlyBranchIndex = proto.getHasBranchIndex() && Objects.equals(first, last);
           return new RootManifest(
               new CommitInfo(
                   proto.getVersion(),
@@ -58,7 +71,8 @@ public record RootManifest(CommitInfo commit, @Nullable NodeRef datasets) {
                   proto.getMessage(),
                   proto.getMaintenance(),
                   changedTables),
-              children.hasNext() ? children.next() : null);
+              hasOnlyBranchIndex ? null : first,
+              proto.getHasBranchIndex() ? last : null);
         }
       };
 }

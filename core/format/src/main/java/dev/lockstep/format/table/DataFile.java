@@ -262,7 +262,7 @@ public record DataFile(
     return fromProto(Messages.parse(TableProtos.DataFile.parser(), bytes));
   }
 
-  TableProtos.DataFile toProto() {
+  public TableProtos.DataFile toProto() {
     var proto =
         TableProtos.DataFile.newBuilder()
             .setObjectKey(location.objectKey())
@@ -299,7 +299,7 @@ public record DataFile(
     return proto.build();
   }
 
-  static DataFile fromProto(TableProtos.DataFile proto) {
+  public static DataFile fromProto(TableProtos.DataFile proto) {
     FileLocation.Tail tail =
         proto.getTailLength() == 0
             ? null

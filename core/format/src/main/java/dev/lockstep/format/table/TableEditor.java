@@ -11,6 +11,8 @@ import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,17 +98,22 @@ public final class TableEditor {
     schemaChanged = true;
   }
 
-  /** Adds a user's rows or deletes, ordered after all existing entries. */
+  /**
+   * Adds a user's rows or deletes, ordered after all existing entries.
+   *
+   * @param objectVersions returns the version under which the ledger knows the object of a file
+   */
   public List<FileEntry> addUserEntries(
-      List<EntryContent> contents, @Nullable KeyHashes contentKeyHashes, long packVersion) {
+      List<EntryContent> contents,
+      @Nullable KeyHashes contentKeyHashes,
+      ToLongFunction<FileLocation> objectVersions) {
     List<FileEntry> entries = new ArrayList<>();
     for (EntryContent content : contents) {
       long id = allocateId();
-      boolean isEmbedded =
-          content.findFile().filter(file -> file.location().isInMetadataPack()).isPresent();
-      FileEntry entry =
-          new FileEntry(
-              id, id, id, isEmbedded ? packVersion : version, content, getEntryTime(content));
+      Optional<DataFile> file = content.findFile();
+      long objectVersion =
+          file.isPresent() ? objectVersions.applyAsLong(file.get().location()) : version;
+      FileEntry entry = new FileEntry(id, id, id, objectVersion, content, getEntryTime(content));
       entries.add(entry);
       addedEntries.add(addEntry(entry));
     }

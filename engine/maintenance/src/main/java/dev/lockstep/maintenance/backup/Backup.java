@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a warehouse, with its tagged versions. */
+/** One version of a warehouse, with its tagged versions and the bases of its branches. */
 record Backup(BackupManifest manifest) {
   private static final int KEYS_PER_BATCH = 100_000;
 
@@ -25,9 +25,17 @@ record Backup(BackupManifest manifest) {
     return RootPointer.fromBytes(manifest.getRootPointer());
   }
 
+  /** Returns the versions of the tags, and the bases of the branches. */
+  List<Long> listHeldVersions() {
+    return Stream.concat(
+            manifest.getTagsMap().values().stream(), manifest.getBranchBasesList().stream())
+        .distinct()
+        .toList();
+  }
+
   VersionSet getVersions() {
     return VersionSet.union(
-        Stream.concat(manifest.getTagsMap().values().stream(), Stream.of(getPointer().version()))
+        Stream.concat(listHeldVersions().stream(), Stream.of(getPointer().version()))
             .map(VersionSet::of)
             .toList());
   }
@@ -77,7 +85,7 @@ record Backup(BackupManifest manifest) {
     // After another epoch, a catalog restore may have discarded the base.
     return basePointer.head().pack().epoch() == getPointer().head().pack().epoch()
         && basePointer.getSequence() <= getPointer().getSequence()
-        && manifest.getTagsMap().values().stream()
+        && listHeldVersions().stream()
             .allMatch(version -> version > basePointer.version() || baseVersions.contains(version));
   }
 }

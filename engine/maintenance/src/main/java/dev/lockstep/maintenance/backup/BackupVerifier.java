@@ -113,7 +113,7 @@ final class BackupVerifier {
     List<VersionSet> versions = new ArrayList<>();
     versions.add(VersionSet.of(backup.getPointer().version()));
     group.versions.add(backup.getPointer().version());
-    for (long version : backup.manifest().getTagsMap().values()) {
+    for (long version : backup.listHeldVersions()) {
       lastIdsByVersion.putIfAbsent(version, id);
       if (group.versions.add(version)) {
         versions.add(VersionSet.of(version));

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.branch.Branch;
 import dev.lockstep.format.pack.NodeFetcher;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.root.Head;
@@ -83,6 +84,7 @@ final class BackupWriter {
         BackupManifest.newBuilder()
             .setRootPointer(pointer.toBytes())
             .putAllTags(tags)
+            .addAllBranchBases(Branch.listBaseVersions(Snapshot.open(context.nodes(), pointer)))
             .setAccessSnapshot(accessSnapshot)
             .setWarehouseUri(context.store().getLocation().toString())
             .addAllNodeAddresses(nodeAddresses);
@@ -149,7 +151,7 @@ final class BackupWriter {
     RootPointer pointer = backup.getPointer();
     VersionIndex index = new VersionIndex(context.nodes(), Head.read(context.nodes(), pointer));
     Set<FileLocation> files = new LinkedHashSet<>();
-    NavigableSet<Long> versions = new TreeSet<>(backup.manifest().getTagsMap().values());
+    NavigableSet<Long> versions = new TreeSet<>(backup.listHeldVersions());
     versions.add(pointer.version());
     for (long version : versions.reversed()) {
       Queue<FileEntry> entries = new ConcurrentLinkedQueue<>();
