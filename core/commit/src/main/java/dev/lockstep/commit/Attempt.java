@@ -5,8 +5,11 @@ import dev.lockstep.commit.intent.ChangeSetSignatures;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
+import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ public final class Attempt implements AutoCloseable {
   private final Consumer<Attempt> abandonAction;
   private final AtomicBoolean isFinished = new AtomicBoolean();
   private volatile boolean isSuperseded;
+  private List<LockedRow> writtenRows = List.of();
 
   Attempt(
       ScopedKey key,
@@ -76,6 +80,18 @@ public final class Attempt implements AutoCloseable {
     if (markFinished()) {
       abandonAction.accept(this);
     }
+  }
+
+  /** Passes the exact values of locked rows after this commit to their next holders. */
+  public void setWrittenRows(Map<ByteString, ByteString> rowsByLock) {
+    writtenRows =
+        rowsByLock.entrySet().stream()
+            .map(row -> LockedRow.newBuilder().setLock(row.getKey()).setRow(row.getValue()).build())
+            .toList();
+  }
+
+  List<LockedRow> getWrittenRows() {
+    return writtenRows;
   }
 
   /** Returns whether this attempt was discarded, and its submit returned another one's outcome. */

@@ -1,7 +1,9 @@
 package dev.lockstep.commit;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.election.LeaseLocator;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Fingerprint;
@@ -9,6 +11,8 @@ import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
+import dev.lockstep.commit.proto.CommitProtos.LockRowsRequest;
+import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
@@ -26,6 +30,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ColumnHashes;
+import dev.lockstep.format.change.PendingVersion;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.filter.KeyHashes;
@@ -38,6 +43,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -234,6 +240,30 @@ public final class Committer {
         connection);
   }
 
+  /**
+   * Waits for the earlier attempts that update the rows named {@code locks}, and returns those that
+   * they have written after {@code baseVersion}. The locks end with the submit, which should follow
+   * at once.
+   */
+  public Map<ByteString, PendingRow> lockRows(
+      Attempt attempt, Set<ByteString> locks, long baseVersion) {
+    LockRowsRequest.Builder request =
+        LockRowsRequest.newBuilder()
+            .setAttempt(attempt.toReference())
+            .addAllLocks(locks)
+            .setBaseVersion(baseVersion);
+    SequencerResponse response =
+        sendAttemptRequest(
+            attempt, SequencerRequest.newBuilder().setLockRows(request), SUBMIT_TIMEOUT);
+    return response.getLockedRowsList().stream()
+        .collect(
+            toMap(
+                LockedRow::getLock,
+                row ->
+                    new PendingRow(
+                        new PendingVersion(response.getEpoch(), row.getVersion()), row.getRow())));
+  }
+
   /** Commits {@code changeSet}, or records any conflict as the outcome of the key. */
   public Outcome submit(Attempt attempt, ChangeSet changeSet, ConflictChecker checker) {
     return submit(attempt, changeSet, checker, ConflictRecording.ALL);
@@ -304,7 +334,7 @@ public final class Committer {
           submission.apply(
               new ValidationLoop(
                   request ->
-                      sendAttemptRequest(attempt, addStorePositions(request), SUBMIT_TIMEOUT),
+                      sendAttemptRequest(attempt, completeSubmit(attempt, request), SUBMIT_TIMEOUT),
                   nodeReader,
                   scheduler));
     } catch (RuntimeException e) {
@@ -514,10 +544,12 @@ public final class Committer {
     return new LockstepException(ErrorCode.valueOf(error.getCode()), error.getMessage());
   }
 
-  private SequencerRequest.Builder addStorePositions(SequencerRequest.Builder request) {
+  private SequencerRequest.Builder completeSubmit(
+      Attempt attempt, SequencerRequest.Builder request) {
     if (request.hasSubmit()) {
       request
           .getSubmitBuilder()
+          .addAllWrittenRows(attempt.getWrittenRows())
           .setStorePositions(WritePosition.formatList(store.getWritePositions()));
     }
     return request;

@@ -22,6 +22,7 @@ import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.transaction.dml.HotRows;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.time.Duration;
@@ -260,6 +261,11 @@ final class CommitExecution {
         Multimaps.index(
             IntStream.range(0, request.reads().size()).iterator(),
             index -> request.reads().get(index).operationCount());
+    // Only a request that may execute again may depend on an unpublished commit.
+    HotRows hotRows =
+        baseVersion.isEmpty() && request.clientAttemptId() == null
+            ? executor.deferRowReads()
+            : null;
     declareReads(executor, readIndexes.get(0L));
     rowCounts.clear();
     try (var _ = executor.openPrefetcher(request.operations())) {
@@ -282,6 +288,13 @@ final class CommitExecution {
       }
     }
     uploads.awaitUploads();
+    if (hotRows != null) {
+      attempt.setWrittenRows(
+          hotRows.applyPendingRows(
+              locks ->
+                  dependencies.committer().lockRows(attempt, locks, workspace.getBaseVersion())));
+      uploads.awaitUploads();
+    }
     skippedRowCount = workspace.getSkippedRowCount();
     return workspace;
   }

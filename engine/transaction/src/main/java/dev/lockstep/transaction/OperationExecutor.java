@@ -13,6 +13,8 @@ import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.dml.DmlExecutor;
+import dev.lockstep.transaction.dml.HotRows;
+import dev.lockstep.transaction.dml.RowExecutor;
 import dev.lockstep.transaction.history.TableRestorer;
 import dev.lockstep.transaction.sql.CloneStatement;
 import dev.lockstep.transaction.sql.DdlStatement;
@@ -38,6 +40,7 @@ final class OperationExecutor {
   private final Workspace workspace;
   private final RowLoader rowLoader;
   private final ImportLoader importLoader;
+  private final RowExecutor rowExecutor;
   private final DmlExecutor dmlExecutor;
   private final DdlExecutor ddlExecutor;
   private final TableRestorer restorer;
@@ -60,6 +63,8 @@ final class OperationExecutor {
     this.workspace = workspace;
     this.rowLoader = new RowLoader(dependencies, workspace, clientAttemptId);
     this.importLoader = new ImportLoader(dependencies, workspace);
+    this.rowExecutor =
+        new RowExecutor(workspace, (table, rows) -> rowLoader.loadRows(table, RowInput.of(rows)));
     this.dmlExecutor = new DmlExecutor(workspace);
     this.ddlExecutor = new DdlExecutor(workspace, random);
     this.restorer = new TableRestorer(workspace, ddlExecutor, dependencies.resolver());
@@ -68,6 +73,11 @@ final class OperationExecutor {
   /** See {@link RowLoader#openPrefetcher}. */
   TailPrefetcher openPrefetcher(List<Operation> operations) {
     return rowLoader.openPrefetcher(operations);
+  }
+
+  /** See {@link RowExecutor#deferReads}. */
+  HotRows deferRowReads() {
+    return rowExecutor.deferReads();
   }
 
   OptionalLong execute(Operation operation) {
@@ -208,9 +218,14 @@ final class OperationExecutor {
                 yield OptionalLong.empty();
               }
               case DdlStatement ddl -> ddlExecutor.execute(ddl);
-              case DmlStatement.Insert insert ->
+              case DmlStatement.Insert insert when options.outcomeListener() != null ->
                   dmlExecutor.executeInsert(insert, options.outcomeListener());
-              case DmlStatement dml -> dmlExecutor.execute(dml, options.countsDeletedRows());
+              case DmlStatement dml -> {
+                OptionalLong rowCount = rowExecutor.tryExecute(dml);
+                yield rowCount.isPresent()
+                    ? rowCount
+                    : dmlExecutor.execute(dml, options.countsDeletedRows());
+              }
             });
   }
 

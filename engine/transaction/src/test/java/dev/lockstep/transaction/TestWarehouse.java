@@ -34,6 +34,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.Tenant;
 import dev.lockstep.query.engine.DuckDbQueryEngine;
 import dev.lockstep.storage.CountingObjectStore;
+import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.transaction.workspace.DatasetRights;
@@ -56,7 +57,18 @@ public final class TestWarehouse implements AutoCloseable {
 
   private final Path directory;
   private final InMemoryObjectStore objects = new InMemoryObjectStore();
-  private final CountingObjectStore store = new CountingObjectStore(objects);
+  private volatile Duration putDelay = Duration.ZERO;
+  private final CountingObjectStore store =
+      new CountingObjectStore(
+          new ForwardingObjectStore(objects) {
+            @Override
+            public void putIfAbsent(String key, byte[] content) {
+              if (putDelay.isPositive()) {
+                SystemScheduler.INSTANCE.sleep(putDelay);
+              }
+              super.putIfAbsent(key, content);
+            }
+          });
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final MaintenanceMetrics maintenanceMetrics = new MaintenanceMetrics();
   private final CommitService commitService;
@@ -170,6 +182,11 @@ public final class TestWarehouse implements AutoCloseable {
 
   public long countTierMerges() {
     return maintenanceMetrics.tierMergeCount.sum();
+  }
+
+  /** Makes commits overlap, as they do on a real store. */
+  public void delayPuts(Duration delay) {
+    putDelay = delay;
   }
 
   public CountingObjectStore getStore() {

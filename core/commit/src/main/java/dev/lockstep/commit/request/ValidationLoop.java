@@ -176,7 +176,10 @@ public final class ValidationLoop {
     Set<Long> hashedIds =
         submit.getReadKeysList().stream().map(SubmitRequest.ReadKeys::getTableId).collect(toSet());
     Predicate<TableRead> lacksKeys =
-        read -> !read.predicates().isEmpty() && !hashedIds.contains(read.target().tableId());
+        read ->
+            !read.predicates().isEmpty()
+                && read.pendingBase() == null
+                && !hashedIds.contains(read.target().tableId());
     List<TableRead> undecidedReads =
         undecided.readSet().reads().stream().filter(lacksKeys).toList();
     if (undecidedReads.isEmpty()) {

@@ -48,6 +48,7 @@ final class BatchBuilder {
   private final long epoch;
   private final OutcomeWriter outcomeWriter;
   private final Reservations reservations;
+  private final RowLocks rowLocks;
   private final Publisher publisher;
 
   private final WriteLog writeLog;
@@ -75,6 +76,7 @@ final class BatchBuilder {
       TermFence fence,
       OutcomeWriter outcomeWriter,
       Reservations reservations,
+      RowLocks rowLocks,
       WriteLog writeLog,
       IndexWriter indexWriter,
       Publisher publisher) {
@@ -83,6 +85,7 @@ final class BatchBuilder {
     this.context = context;
     this.outcomeWriter = outcomeWriter;
     this.reservations = reservations;
+    this.rowLocks = rowLocks;
     this.publisher = publisher;
     this.window = new CommitWindow(context.scheduler(), fence);
     this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
@@ -320,6 +323,7 @@ final class BatchBuilder {
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
     commit.writes().forEach(write -> write.addToIndex(indexWriter));
+    rowLocks.recordCommit(intent, version, commit.writtenRows());
     latestPublication = batch.getPublication();
     renewedRefusals.addAll(intent.getEarlierRefusals());
     return recordOutcome(intent, new Outcome.Committed(version));
@@ -337,6 +341,7 @@ final class BatchBuilder {
 
   private CompletableFuture<SequencerResponse> discardAttempt(
       OpenIntent intent, SequencerResponse response) {
+    rowLocks.releaseLocks(intent);
     batch.addResolution(intent, null);
     return intent.getResolution().thenApply(_ -> response);
   }

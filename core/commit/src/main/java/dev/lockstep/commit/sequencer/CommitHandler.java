@@ -129,6 +129,12 @@ final class CommitHandler {
         return discardAttempt(intent, ErrorCode.LIMIT_EXCEEDED, sizeError.get());
       }
       ChangeSet changeSet = intent.decodeChanges(request.getChangeSet());
+      if (changeSet.readSet().hasPendingBaseOutside(fence.getEpoch())) {
+        return discardAttempt(
+            intent,
+            ErrorCode.CONFLICT,
+            "the sequencer changed after the commit had read an unpublished row");
+      }
       return request.hasConflictMessage()
           ? submitConflict(intent, changeSet, request, request.getConflictMessage())
           : screenAndSubmit(intent, changeSet, request);
@@ -266,6 +272,7 @@ final class CommitHandler {
                 mayBlock,
                 pinnedNodes,
                 mayBlock ? Set.of() : datasets,
+                request.getWrittenRowsList(),
                 request.getChangeSet().size() + request.getDataPack().size()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.sequencer.screen.WriteLog;
 import dev.lockstep.format.change.ChangeSet;
@@ -32,6 +33,7 @@ public sealed interface Proposal {
       boolean mayBlock,
       PinnedNodes pinnedNodes,
       Set<String> independentDatasets,
+      List<LockedRow> writtenRows,
       int requestBytes)
       implements Proposal {}
 

@@ -52,6 +52,7 @@ final class Term {
   private final CommitHandler commitHandler;
   private final Publisher publisher;
   private final Admission admission;
+  private final RowLocks rowLocks;
   private final Signal requestFinished;
   private final AtomicInteger activeRequestCount = new AtomicInteger();
 
@@ -65,6 +66,7 @@ final class Term {
       CommitHandler commitHandler,
       Publisher publisher,
       Admission admission,
+      RowLocks rowLocks,
       Scheduler scheduler) {
     this.fence = fence;
     this.intents = intents;
@@ -73,6 +75,7 @@ final class Term {
     this.commitHandler = commitHandler;
     this.publisher = publisher;
     this.admission = admission;
+    this.rowLocks = rowLocks;
     this.requestFinished = new Signal(scheduler);
   }
 
@@ -89,7 +92,6 @@ final class Term {
       PackSizeLimit sizeLimit) {
     SequencerContext context = nodeContext.withStore(store);
     Scheduler scheduler = context.scheduler();
-    NodeCache nodeCache = context.nodeCache();
     OverdueMarker marker =
         new OverdueMarker(context.catalog(), fence, context.downtimeEstimator(), scheduler);
     CompletableFuture<Boolean> firstPackPublished = new CompletableFuture<>();
@@ -102,22 +104,14 @@ final class Term {
           ErrorCode.DATA_CORRUPTED,
           "this node's store lacks writes that the catalog has recorded; check that it is not a copy or on an older disk");
     }
-    CompletableFuture<LaterPacks> listing =
-        scheduler.startTask(() -> LaterPacks.listPacks(store, root.pointer()));
-
-    // The last pack has the top levels of every tree that the first commits will change.
-    store.runWithRetries(() -> nodeCache.prefetchPack(root.pointer().head()));
-    Head head = store.callWithRetries(() -> Head.read(nodeCache, root.pointer()));
-    fence.startTask(
-        "loading filters",
-        () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
-    LaterPacks laterPacks = scheduler.getResult(listing);
+    LaterPacks laterPacks = listLaterPacks(context, fence, store, filterCache, root.pointer());
     Adoption adoption =
         store.callWithRetries(() -> Adoption.loadState(context, fence, filterCache, laterPacks));
     OutcomeIndex outcomes = adoption.outcomes();
     IntentTable intents = new IntentTable(fence, outcomes, context.clusterClock(), scheduler);
 
     Reservations reservations = new Reservations(scheduler);
+    RowLocks rowLocks = new RowLocks(scheduler);
     WriteLog writeLog =
         new WriteLog(adoption.root().version(), MemoryBudget.WRITE_LOG_BYTES, scheduler);
     IndexWriter indexWriter =
@@ -130,6 +124,7 @@ final class Term {
             fence,
             adoption.outcomeWriter(),
             reservations,
+            rowLocks,
             writeLog,
             indexWriter,
             publisher);
@@ -154,7 +149,16 @@ final class Term {
     CommitHandler commitHandler =
         new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
     Term term =
-        new Term(fence, intents, outcomes, serial, commitHandler, publisher, admission, scheduler);
+        new Term(
+            fence,
+            intents,
+            outcomes,
+            serial,
+            commitHandler,
+            publisher,
+            admission,
+            rowLocks,
+            scheduler);
     IntentRecovery recovery =
         new IntentRecovery(
             context, fence, intents, marker, store, request -> term.handleRequest(request.build()));
@@ -163,6 +167,25 @@ final class Term {
     fence.startDedicatedTask("the recovery scan", recovery::runScans);
     fence.startTask("witness discovery", publisher::followWitnesses);
     return term;
+  }
+
+  /** Meanwhile loads the metadata of {@code published} that the first commits need. */
+  private static LaterPacks listLaterPacks(
+      SequencerContext context,
+      TermFence fence,
+      TermStore store,
+      FilterCache filterCache,
+      RootPointer published) {
+    NodeCache nodeCache = context.nodeCache();
+    CompletableFuture<LaterPacks> listing =
+        context.scheduler().startTask(() -> LaterPacks.listPacks(store, published));
+    // The last pack has the top levels of every tree that the first commits will change.
+    store.runWithRetries(() -> nodeCache.prefetchPack(published.head()));
+    Head head = store.callWithRetries(() -> Head.read(nodeCache, published));
+    fence.startTask(
+        "loading filters",
+        () -> store.runWithRetries(() -> filterCache.prefetchFilters(nodeCache, head)));
+    return context.scheduler().getResult(listing);
   }
 
   List<OpenIntent> listIntents() {
@@ -236,6 +259,13 @@ final class Term {
           resolveAttempt(
               request.getSubmit().getAttempt(),
               intent -> submitChanges(intent, request.getSubmit()));
+      case LOCK_ROWS ->
+          resolveAttempt(
+              request.getLockRows().getAttempt(),
+              intent ->
+                  Responses.PENDING.toBuilder()
+                      .addAllLockedRows(rowLocks.lockRows(intent, request.getLockRows()))
+                      .build());
       case DISCARD -> resolveAttempt(request.getDiscard(), this::discardAttempt);
       case VOTE_ON_EPOCH, EXCHANGE_CLOCKS, SEALED_PACKS, CALL_NOT_SET ->
           Responses.createError(ErrorCode.INTERNAL, "the sequencer does not know this request");

@@ -136,8 +136,11 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
             .setBaseVersion(readSet.baseVersion());
     changes.forEach(change -> proto.addChanges(ChangeCodec.encode(change)));
     for (TableRead read : readSet.reads()) {
+      PendingVersion pendingBase = read.pendingBase();
       proto
           .addReadsBuilder()
+          .setPendingEpoch(pendingBase == null ? 0 : pendingBase.epoch())
+          .setPendingVersion(pendingBase == null ? 0 : pendingBase.version())
           .setTarget(read.target().toProto())
           .addAllPredicates(Lists.transform(read.predicates(), RowPredicate::toProto))
           .setReadsWrittenKeys(read.readsWrittenKeys());
@@ -158,7 +161,10 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
                 new TableRead(
                     TableTarget.fromProto(read.getTarget()),
                     Lists.transform(read.getPredicatesList(), RowPredicate::fromProto),
-                    read.getReadsWrittenKeys()));
+                    read.getReadsWrittenKeys(),
+                    read.getPendingVersion() == 0
+                        ? null
+                        : new PendingVersion(read.getPendingEpoch(), read.getPendingVersion())));
     return new ChangeSet(
         Lists.transform(proto.getChangesList(), ChangeCodec::decode),
         new ReadSet(

@@ -17,6 +17,16 @@ public record ReadSet(long baseVersion, List<TableRead> reads, List<DefinitionRe
     this(baseVersion, reads, List.of());
   }
 
+  /** Returns whether a read depends on an unpublished version of another epoch. */
+  public boolean hasPendingBaseOutside(long epoch) {
+    for (TableRead read : reads) {
+      if (read.pendingBase() != null && read.pendingBase().epoch() != epoch) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the message that refuses a commit with these reads because of {@code conflict}. */
   public String formatRefusal(String conflict) {
     return "%s, after base version %d; read again and commit with a new key"

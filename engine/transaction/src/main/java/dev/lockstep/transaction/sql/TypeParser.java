@@ -48,7 +48,7 @@ public final class TypeParser {
     return Optional.empty();
   }
 
-  static ColumnType parseType(TokenCursor cursor) {
+  public static ColumnType parseType(TokenCursor cursor) {
     TypeKind kind =
         acceptKind(cursor)
             .orElseThrow(

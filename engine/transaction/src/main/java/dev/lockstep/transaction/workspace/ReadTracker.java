@@ -2,6 +2,7 @@ package dev.lockstep.transaction.workspace;
 
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
+import dev.lockstep.format.change.PendingVersion;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
@@ -14,6 +15,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.filter.FilterSql;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Collects the rows and definitions that a commit depends on.
@@ -57,6 +60,7 @@ public final class ReadTracker {
   /** The LATEST BY tables that have been written without a read of the written keys. */
   private final Set<Long> conditionallyWrittenIds = new HashSet<>();
 
+  private final List<TableRead> pendingReads = new ArrayList<>();
   private int hashCount;
 
   ReadTracker(boolean hasNumericBase) {
@@ -82,6 +86,15 @@ public final class ReadTracker {
     for (TableScan scan : scans) {
       BoundTable table = BoundTable.of(scan.table());
       recordRead(table, FilterSql.createCoveringPredicate(scan.filter(), table.schema()));
+    }
+  }
+
+  /** Records {@code scans} as of {@code version}. No change or rollback may follow. */
+  public void recordPendingScans(List<TableScan> scans, PendingVersion version) {
+    for (TableScan scan : scans) {
+      BoundTable table = BoundTable.of(scan.table());
+      RowPredicate predicate = FilterSql.createCoveringPredicate(scan.filter(), table.schema());
+      pendingReads.add(new TableRead(table.toTarget(), List.of(predicate), false, version));
     }
   }
 
@@ -279,7 +292,7 @@ public final class ReadTracker {
   }
 
   public boolean isEmpty() {
-    return readsByTableId.isEmpty() && definitions.isEmpty();
+    return readsByTableId.isEmpty() && pendingReads.isEmpty() && definitions.isEmpty();
   }
 
   public List<Long> listTableIds() {
@@ -297,17 +310,18 @@ public final class ReadTracker {
         baseTargets.putIfAbsent(onTable.target().tableId(), onTable.target());
       }
     }
-    return readsByTableId.values().stream()
-        .filter(reads -> !createdIds.contains(reads.target.tableId()))
-        .map(
-            reads ->
-                new TableRead(
-                    baseTargets.getOrDefault(reads.target.tableId(), reads.target),
-                    reads.predicates.contains(RowPredicate.ALL_ROWS)
-                        ? List.of(RowPredicate.ALL_ROWS)
-                        : List.copyOf(reads.predicates),
-                    reads.coversWrittenKeys))
-        .toList();
+    Stream<TableRead> baseReads =
+        readsByTableId.values().stream()
+            .filter(reads -> !createdIds.contains(reads.target.tableId()))
+            .map(
+                reads ->
+                    new TableRead(
+                        baseTargets.getOrDefault(reads.target.tableId(), reads.target),
+                        reads.predicates.contains(RowPredicate.ALL_ROWS)
+                            ? List.of(RowPredicate.ALL_ROWS)
+                            : List.copyOf(reads.predicates),
+                        reads.coversWrittenKeys));
+    return Stream.concat(baseReads, pendingReads.stream()).toList();
   }
 
   /** Returns the definitions with their values in {@code base}, which precedes {@code changes}. */

@@ -250,14 +250,7 @@ public final class Workspace {
     BoundTable table = resolvedTables.get(name);
     if (table == null) {
       // Row writes change no name or schema, so most commits never need the overlay.
-      Snapshot snapshot =
-          changes.stream()
-                  .allMatch(
-                      change ->
-                          change instanceof Change.WriteRows
-                              || change instanceof Change.MovePosition)
-              ? baseSnapshot.get()
-              : getSnapshot();
+      Snapshot snapshot = changesNoDefinition() ? baseSnapshot.get() : getSnapshot();
       Table found = snapshot.findTable(name).orElseThrow(() -> createNotFoundError(snapshot, name));
       table = BoundTable.of(found);
       resolvedTables.put(name, table);
@@ -351,6 +344,29 @@ public final class Workspace {
 
   public void addRows(TableTarget target, List<StagedFile> files) {
     addFiles(target, files, EntryContent.Rows::new);
+  }
+
+  /** Returns whether no definition changes, and {@code table} has {@code writeCount} writes. */
+  public boolean hasOnlyRowWrites(BoundTable table, int writeCount) {
+    return changesNoDefinition()
+        && changes.stream().filter(change -> isWriteTo(table, change)).count() == writeCount;
+  }
+
+  /** Requires {@link #hasOnlyRowWrites}. No operation may follow. */
+  public void replaceRowWrites(BoundTable table, List<StagedFile> files) {
+    changes.removeIf(change -> isWriteTo(table, change));
+    overlay.reset();
+    addRows(table.toTarget(), files);
+  }
+
+  private static boolean isWriteTo(BoundTable table, Change change) {
+    return change instanceof Change.WriteRows write && write.target().tableId() == table.id();
+  }
+
+  private boolean changesNoDefinition() {
+    return changes.stream()
+        .allMatch(
+            change -> change instanceof Change.WriteRows || change instanceof Change.MovePosition);
   }
 
   /** Deletes the rows that equal a row of {@code files} on the columns of those files. */

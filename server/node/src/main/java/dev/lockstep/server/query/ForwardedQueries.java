@@ -12,6 +12,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.query.ValueCodec;
 import dev.lockstep.server.auth.Grants;
 import dev.lockstep.server.auth.Principal;
 import dev.lockstep.server.proto.DatasetState;

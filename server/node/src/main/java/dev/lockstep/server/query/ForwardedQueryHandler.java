@@ -14,6 +14,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.ValueCodec;
 import dev.lockstep.server.proto.ForwardedQuery;
 import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.server.proto.ResultFormat;

@@ -16,6 +16,7 @@ import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.query.ValueCodec;
 import dev.lockstep.server.proto.ResultBatch;
 import dev.lockstep.sql.ResultColumn;
 import java.io.IOException;

@@ -66,7 +66,8 @@ public final class WriteLog {
       }
       return new Probe(
           read,
-          hints.readKeysByTableId().get(table.getId()),
+          // The hints describe the rows at the base.
+          read.pendingBase() == null ? hints.readKeysByTableId().get(table.getId()) : null,
           writes,
           table.getSchema().primaryKey(),
           ReadDigest.create(read, writes, table.getSchema().primaryKey()),
@@ -99,13 +100,14 @@ public final class WriteLog {
           : changes.stream()
               .filter(
                   change ->
-                      ConflictScreen.mayConflict(
-                          read,
-                          readKeys,
-                          writes,
-                          primaryKey,
-                          change.getChange(),
-                          change.getHashes()))
+                      !read.hasSeenVersion(change.getVersion())
+                          && ConflictScreen.mayConflict(
+                              read,
+                              readKeys,
+                              writes,
+                              primaryKey,
+                              change.getChange(),
+                              change.getHashes()))
               .map(RecordedChange::getChange)
               .toList();
     }

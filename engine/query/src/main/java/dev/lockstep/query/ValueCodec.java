@@ -1,4 +1,4 @@
-package dev.lockstep.server.query;
+package dev.lockstep.query;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -72,14 +72,15 @@ public final class ValueCodec {
     }
   }
 
-  static void writeValues(CodedOutputStream output, Collection<?> values) throws IOException {
+  public static void writeValues(CodedOutputStream output, Collection<?> values)
+      throws IOException {
     output.writeUInt32NoTag(values.size());
     for (Object value : values) {
       writeValue(output, value);
     }
   }
 
-  static List<@Nullable Object> readValues(CodedInputStream input) throws IOException {
+  public static List<@Nullable Object> readValues(CodedInputStream input) throws IOException {
     int valueCount = input.readUInt32();
     List<@Nullable Object> values = new ArrayList<>(valueCount);
     for (int index = 0; index < valueCount; index++) {

@@ -1,4 +1,4 @@
-package dev.lockstep.server.query;
+package dev.lockstep.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,1 @@
+# Hot rows, and small DML without DuckDB
