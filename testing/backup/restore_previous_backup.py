@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+import large_table_state
 import pyarrow as pa
 from local_cluster import IMPORT_BUCKET, LocalCluster
 from telemetry_state import (
@@ -24,6 +25,7 @@ import lockstep
 BACKUP_URI = "s3://backups/previous"
 CLUSTER_OPTIONS = ["--catalog-nodes=1", "--jvm-option=-Xmx1g"]
 COMMITS_WITHOUT_VECTORS = ["c69b73ef", "b2c60c28"]
+COMMITS_WITHOUT_TIERS = [*COMMITS_WITHOUT_VECTORS, "32dfeac3"]
 SCHEMA = [
     "CREATE SCHEMA d",
     "CREATE TABLE d.keyed (id BIGINT PRIMARY KEY, name VARCHAR)",
@@ -91,6 +93,7 @@ def check_state(
 def main() -> None:
     previous_launcher, launcher, directory = map(Path, sys.argv[2:])
     has_vectors = sys.argv[1] not in COMMITS_WITHOUT_VECTORS
+    has_tiers = sys.argv[1] not in COMMITS_WITHOUT_TIERS
     previous = LocalCluster(previous_launcher, directory / "original")
     upgraded = LocalCluster(launcher, previous.directory)
     restored = LocalCluster(launcher, directory / "restored")
@@ -99,8 +102,9 @@ def main() -> None:
         exit_stack.callback(restored.stop_processes)
         prefixes = ["backup-prefixes=s3://backups/", f"import-prefixes=s3://{IMPORT_BUCKET}/"]
         node_options = [f"--node-option={option}" for option in prefixes]
+        size_options = large_table_state.NODE_OPTIONS if has_tiers else []
         if has_vectors:  # Small files also give these tables levels and outlier files.
-            node_options.append("--node-option=compacted-file-size=1MiB")
+            node_options += size_options or ["--node-option=compacted-file-size=1MiB"]
         previous.run_command("cluster", "up", "--nodes=1", *CLUSTER_OPTIONS, *node_options)
         write_state(previous)
         telemetry = TelemetryState()
@@ -112,6 +116,9 @@ def main() -> None:
         tenant_options = [f"--read={DATASET}", "--claim=tenant=7"]
         tokens += previous.read_records("token", "create", "tenant", *tenant_options)
         previous.run_command("token", "revoke", tokens[1]["id"])
+        large_tables = large_table_state.LargeTableState()
+        if has_tiers:
+            large_tables.write_state(previous)
         previous.run_command("backup", "create", BACKUP_URI)
         expected = read_state(previous, tokens)
         assert expected["tokens"] == ["accepted", "UNAUTHENTICATED"], expected["tokens"]
@@ -123,10 +130,13 @@ def main() -> None:
         upgraded.run_command("cluster", "up")
         check_state(upgraded, tokens, expected)
         telemetry.check_retries(upgraded)
+        if has_tiers:
+            large_tables.check_timestamps(upgraded)
+            large_table_state.check_indexes(upgraded)
         check_later_operations(upgraded)
         upgraded.run_command("backup", "verify", BACKUP_URI)
 
-        backup_options = upgraded.list_backup_options()
+        backup_options = upgraded.list_backup_options() + size_options
         restored.run_command("cluster", "up", "--nodes=0", *CLUSTER_OPTIONS, *backup_options)
         restored.run_command("backup", "restore", BACKUP_URI)
         restored.stop_processes()
@@ -136,6 +146,9 @@ def main() -> None:
             restored.run_command("token", "enable", token["id"])
         check_state(restored, tokens, expected)
         telemetry.check_retries(restored)
+        if has_tiers:
+            large_table_state.check_indexes(restored)
+            large_table_state.check_later_maintenance(upgraded)
         # Maintenance has had time to resolve the later deletes and upserts.
         check_later_operations(upgraded)
     print("The upgraded warehouse and the restored backup have the previous release's state")

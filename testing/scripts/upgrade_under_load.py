@@ -46,6 +46,7 @@ RELEASES = {
     "c69b73ef": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
     "b2c60c28": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
     "32dfeac3": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
+    "802017d4": Release("clients/python", "true", ["True", "IDEMPOTENCY_KEY_REUSED"], None),
 }
 RELEASE = RELEASES[sys.argv[1]]
 PREVIOUS_TREE, CURRENT_TREE, CLUSTER_DIRECTORY = map(Path, sys.argv[2:])

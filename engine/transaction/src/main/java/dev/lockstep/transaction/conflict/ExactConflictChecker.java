@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -55,6 +56,8 @@ public final class ExactConflictChecker implements ConflictChecker {
 
   /** Each check renders the delete conditions as SQL, so larger ones are checked in windows. */
   private static final long MAX_CONDITION_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 512;
+
+  private static final LongAdder HASHED_READ_COUNT = new LongAdder();
 
   private final Scheduler scheduler;
   private final QueryEngine engine;
@@ -87,6 +90,11 @@ public final class ExactConflictChecker implements ConflictChecker {
     this.engine = engine;
     this.resolver = resolver;
     this.ownFiles = ownFiles;
+  }
+
+  /** Returns the number of reads whose keys this process has hashed. */
+  public static long getHashedReadCount() {
+    return HASHED_READ_COUNT.sum();
   }
 
   @Override
@@ -143,6 +151,7 @@ public final class ExactConflictChecker implements ConflictChecker {
                           return true;
                         }
                       }));
+      HASHED_READ_COUNT.add(keysByTableId.size());
       return keysByTableId;
     } catch (LockstepException e) {
       // The history of a base outlives its files, so the exact check can still succeed.

@@ -19,6 +19,7 @@ import dev.lockstep.server.service.RequestQueue;
 import dev.lockstep.server.service.SlotScheduler;
 import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.RequestType;
+import dev.lockstep.transaction.conflict.ExactConflictChecker;
 import java.util.Map;
 
 /** Exposes the counters that the node's components keep. */
@@ -104,6 +105,10 @@ public final class ComponentMetrics {
         "page_selections",
         "Row groups of which a lookup fetched only some pages",
         () -> engine.getMetrics().pageSelectionCount());
+    metrics.addCounter(
+        "hashed_reads",
+        "Reads of commits whose matching keys were sent to the sequencer",
+        ExactConflictChecker::getHashedReadCount);
     metrics.addCounter(
         "key_index_lookups",
         "Files whose row groups a stored key index selected",

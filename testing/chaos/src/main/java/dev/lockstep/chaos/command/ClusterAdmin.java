@@ -79,6 +79,15 @@ final class ClusterAdmin implements AutoCloseable {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
+  URI getNodeUrl(String name) {
+    return requireNonNull(
+        cluster.processes().stream()
+            .filter(process -> process.name().equals(name))
+            .findFirst()
+            .orElseThrow()
+            .url());
+  }
+
   URI pickNodeUrl(RandomGenerator random) {
     return requireNonNull(pickNode(random).url());
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.ErrorCode;
 import java.io.IOException;
@@ -52,20 +53,29 @@ record FaultDataset(ClusterAdmin admin, URI node, String name) {
   /** Returns the first response that is not a retryable error. */
   JsonNode sendRequest(HttpRequest.Builder request) throws IOException, InterruptedException {
     List<JsonNode> responses = new ArrayList<>();
-    Polling.waitUntil(
-        node + " admits the request",
-        Polling.ADMISSION_TIMEOUT,
-        () -> {
-          responses.add(admin.fetchJson(request, REQUEST_TIMEOUT));
-          JsonNode code = responses.getLast().at("/error/code");
-          return code.isMissingNode() || !ErrorCode.valueOf(code.asText()).isRetryable();
-        });
+    try {
+      Polling.waitUntil(
+          node + " admits the request",
+          Polling.ADMISSION_TIMEOUT,
+          () -> {
+            responses.add(admin.fetchJson(request, REQUEST_TIMEOUT));
+            JsonNode code = responses.getLast().at("/error/code");
+            return code.isMissingNode() || !ErrorCode.valueOf(code.asText()).isRetryable();
+          });
+    } catch (IllegalStateException e) {
+      throw new IllegalStateException("the responses were " + HashMultiset.create(responses), e);
+    }
     return responses.getLast();
   }
 
-  void checkNumber(String sql, long expectedValue) throws IOException, InterruptedException {
+  /** Returns the rows of {@code sql}, which must succeed. */
+  JsonNode query(String sql) throws IOException, InterruptedException {
     JsonNode response = sendRequest(createRequest("POST", "/v1/query", Map.of("sql", sql)));
-    long value = checkSuccess(response, sql).requiredAt("/results/0/rows/0/0").asLong();
+    return checkSuccess(response, sql).requiredAt("/results/0/rows");
+  }
+
+  void checkNumber(String sql, long expectedValue) throws IOException, InterruptedException {
+    long value = query(sql).requiredAt("/0/0").asLong();
     checkState(
         value == expectedValue, "sql=%s returned %s, expected %s", sql, value, expectedValue);
   }

@@ -72,6 +72,7 @@ final class FaultInjector {
       case NODE_OLD_DISK -> restoreOldDisk(pickProcess(Role.NODE));
       case NODE_EMPTY_DISK -> wipeDisk(pickProcess(Role.NODE));
       case NODE_PARTITION -> blockLinks(pickOtherNode(), everyone, Direction.BOTH);
+      case SHARD_SPLIT -> new ShardFaults(cluster, admin, random, duration).interruptSplits();
       case CACHE_DISK_FULL -> fillDisk(pickProcess(Role.NODE));
       case CACHE_CORRUPT -> damageCaches(/* truncate= */ false);
       case CACHE_TRUNCATE -> damageCaches(/* truncate= */ true);
@@ -239,7 +240,7 @@ final class FaultInjector {
     String sequencer = findSequencer();
     List<String> others = new ArrayList<>(cluster.getProcessNames(Role.NODE));
     others.remove(sequencer);
-    URI statusUrl = getNodeUrl(observer).resolve("/v1/status");
+    URI statusUrl = admin.getNodeUrl(observer).resolve("/v1/status");
     setLinksBlocked(sequencer, others, Direction.BOTH, true);
     try {
       Polling.waitUntil(
@@ -259,7 +260,7 @@ final class FaultInjector {
   /** A node fails its readiness probe once its maintenance has moved to the others. */
   private String blockStoreUntilUnready(String name) throws IOException, InterruptedException {
     List<String> members = cluster.getProcessNames(Role.STORE);
-    URI readinessUrl = getNodeUrl(name).resolve("/ready");
+    URI readinessUrl = admin.getNodeUrl(name).resolve("/ready");
     setLinksBlocked(name, members, Direction.BOTH, true);
     try {
       Polling.waitUntil(
@@ -276,15 +277,6 @@ final class FaultInjector {
       setLinksBlocked(name, members, Direction.BOTH, false);
     }
     return name;
-  }
-
-  private URI getNodeUrl(String name) {
-    return requireNonNull(
-        admin.getCluster().processes().stream()
-            .filter(process -> process.name().equals(name))
-            .findFirst()
-            .orElseThrow()
-            .url());
   }
 
   private String partitionWitnesses() throws IOException, InterruptedException {

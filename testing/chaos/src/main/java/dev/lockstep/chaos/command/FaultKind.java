@@ -16,6 +16,8 @@ enum FaultKind {
   NODE_WRONG_SECRET,
   /** The wall clock of each node in turn is days ahead. */
   NODE_CLOCK_AHEAD,
+  /** A node that gains keys is paused, and at the next change of the split points one is killed. */
+  SHARD_SPLIT,
   CACHE_DISK_FULL,
   CACHE_CORRUPT,
   CACHE_TRUNCATE,

@@ -19,6 +19,7 @@ final class MechanismCounts {
   private static final List<String> COUNTER_NAMES =
       List.of(
           "deletion_vectors",
+          "hashed_reads",
           "resident_scans",
           "fragments",
           "shard_scans",
