@@ -9,6 +9,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.request.DataPackState;
 import dev.lockstep.commit.request.ValidationLoop;
+import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.sequencer.SequencerContext;
 import dev.lockstep.commit.sequencer.TermFence;
 import dev.lockstep.commit.sequencer.TermStore;
@@ -18,6 +19,7 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.storage.ObjectNotFoundException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,11 @@ public final class IntentRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(IntentRecovery.class);
   private static final int MAX_CONCURRENT_RECOVERIES = 1000;
 
+  // A backlog of recoveries must not delay the catalog transactions that keep the term alive.
+  // See journal/bugs/recoveries-end-each-term.md.
+  private static final int MAX_CONCURRENT_READS = 32;
+  private static final int MAX_CONCURRENT_DISCARDS = 4;
+
   /** Bounds how long a new term tries to roll attempts forward before it accepts requests. */
   private static final Duration INHERITED_RECOVERY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,6 +54,8 @@ public final class IntentRecovery {
   private final StoredLeaseAges leaseAges;
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;
   private final Set<OpenIntent> activeRecoveries = ConcurrentHashMap.newKeySet();
+  private final ConcurrencyLimiter readLimiter;
+  private final ConcurrencyLimiter discardLimiter;
 
   /** Reads the stored lease ages, so it must be called before the term accepts requests. */
   public IntentRecovery(
@@ -63,6 +72,8 @@ public final class IntentRecovery {
     this.marker = marker;
     this.store = store;
     this.sequencer = sequencer;
+    this.readLimiter = new ConcurrencyLimiter(MAX_CONCURRENT_READS, context.scheduler());
+    this.discardLimiter = new ConcurrencyLimiter(MAX_CONCURRENT_DISCARDS, context.scheduler());
     leaseAges.restoreAges(context.catalog(), intents.listAll());
   }
 
@@ -116,14 +127,15 @@ public final class IntentRecovery {
       fence.startTask(
           "recovery",
           () -> {
-            resolveIntent(intent.getIntent());
+            resolveIntent(intent);
             activeRecoveries.remove(intent);
           });
     }
   }
 
   /** After a transient failure the intent stays open, for the next scan. */
-  private void resolveIntent(Intent intent) {
+  private void resolveIntent(OpenIntent openIntent) {
+    Intent intent = openIntent.getIntent();
     AttemptReference attempt =
         AttemptReference.newBuilder()
             .setKey(intent.key())
@@ -133,8 +145,11 @@ public final class IntentRecovery {
     // A stored refusal becomes the outcome, whatever the request.
     if (intent.fingerprint() != null && intent.refusal() == null) {
       try {
-        SequencerResponse response = rollForward(intent, attempt);
-        LOG.info("recovery of attempt={}: {}", intent.getAttemptId(), response.getResultCase());
+        Optional<ByteString> signed = readLimiter.call(() -> readChangeSet(openIntent));
+        if (signed.isPresent()) {
+          SequencerResponse response = rollForward(intent, attempt, signed.get());
+          LOG.info("recovery of attempt={}: {}", intent.getAttemptId(), response.getResultCase());
+        }
         return;
       } catch (ObjectNotFoundException _) {
         LOG.info("discarding attempt={}, which has no data pack", intent.getAttemptId());
@@ -145,12 +160,22 @@ public final class IntentRecovery {
         LOG.warn("discarding attempt={}, which cannot be validated", intent.getAttemptId(), e);
       }
     }
-    var _ = sequencer.apply(SequencerRequest.newBuilder().setDiscard(attempt));
+    if (!discardLimiter.call(() -> intents.tryDiscard(openIntent))) {
+      var _ = sequencer.apply(SequencerRequest.newBuilder().setDiscard(attempt));
+    }
   }
 
-  private SequencerResponse rollForward(Intent intent, AttemptReference attempt) {
-    String packKey = intent.stagingPrefix().getDataPackKey();
-    ByteString signed = DataPack.readChangeSet(packKey, context.store().getObject(packKey));
+  /** Returns empty if the intent was resolved, or the term ended, while the recovery waited. */
+  private Optional<ByteString> readChangeSet(OpenIntent intent) {
+    if (fence.hasEnded() || !intent.isOpen()) {
+      return Optional.empty();
+    }
+    String packKey = intent.getIntent().stagingPrefix().getDataPackKey();
+    return Optional.of(DataPack.readChangeSet(packKey, context.store().getObject(packKey)));
+  }
+
+  private SequencerResponse rollForward(
+      Intent intent, AttemptReference attempt, ByteString signed) {
     ChangeSetSignatures.verifySignature(signed, intent);
     ChangeSet changeSet = ChangeSet.fromBytes(signed);
     return new ValidationLoop(sequencer, context.nodeCache(), context.scheduler())
