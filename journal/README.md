@@ -89,6 +89,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [pack-blocks](pack-blocks.md): Cold reads of metadata packs
 - [partial-aggregates](partial-aggregates.md): Reusing each file's aggregates
 - [materialized-views](materialized-views.md): Exact views from stored partial aggregates
+- [view-archives](view-archives.md): Totals that outlive expired rows
+- [view-sketches](view-sketches.md): Distinct counts, quantiles and variances in views
 - [view-choice](view-choice.md): Caching the match with views, preloading partial aggregates, and views in DuckDB
 - [short-statements](short-statements.md): The fixed cost of small joins and scans
 - [view-maintenance](view-maintenance.md): Partial aggregates against maintenance in the commit

@@ -41,7 +41,7 @@ Rules for an addition:
 | Encoding of a file; write nodes | Commit path | Planned |
 | Shard key of a table | Resident tables | Planned |
 | Row versions, for `REVERT` and branches | Transactions | Planned |
-| Archives of views | Materialized views | Planned |
+| Archives of views | Materialized views | Built in format 6: [view-archives](view-archives.md) |
 | Shared file indexes, for clones and restores | Format and cleanup | Built: [shared-file-indexes](shared-file-indexes.md) |
 | Type tree | Nested types | Planned |
 

@@ -119,5 +119,4 @@ One history of the differential test, with files of 256 KiB, had 17 tier merges 
 - Partial aggregates merge only with their files, so a view costs one request for each partition.
 - A key that changes without `CLUSTER BY`, because queries do, leaves the last tier divided by the old one.
 - Tables with a primary key, files of format version 1, converted imports and rows above 16 KiB have no tiers.
-- Views do not outlive their rows.
 - No test reaches the fallback to DuckDB for a very long value, or a level of more than 2,048 files outside the run of 26,400.

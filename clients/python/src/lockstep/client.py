@@ -43,6 +43,8 @@ class CommitResult:
     """Whether an earlier request with the same key made the commit."""
     skipped_row_count: int = 0
     """The rows that a table's MAX FUTURE has excluded; 0 in a replay."""
+    unreached_archives: tuple[str, ...] = ()
+    """The materialized views whose expired rows a delete has left; empty in a replay."""
 
 
 @dataclass(frozen=True)
@@ -189,7 +191,8 @@ class Client:
                 ) from error
             raise
         skipped_row_count = result.get("skipped_row_count", 0)
-        return CommitResult(result["version"], result["replayed"], skipped_row_count)
+        views = tuple(result.get("unreached_archives", ()))
+        return CommitResult(result["version"], result["replayed"], skipped_row_count, views)
 
     def list_positions(self, dataset: str, *, version: int | None = None) -> dict[str, int]:
         """Returns the position of each stream, by default at the latest version."""

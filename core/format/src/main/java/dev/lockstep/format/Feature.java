@@ -36,7 +36,9 @@ public enum Feature {
   NESTED_COLUMNS(10),
 
   /** Root manifests have branches and reverts. */
-  BRANCHES(16);
+  BRANCHES(16),
+  /** Rollups have archives, into which an expiry must move its rows. */
+  VIEW_ARCHIVES(14);
 
   private final int bitIndex;
 

@@ -2,6 +2,7 @@ package dev.lockstep.maintenance;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.maintenance.backup.BackupLocations;
@@ -14,6 +15,7 @@ import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.maintenance.compaction.CompactionScheduler;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.compaction.RetainedImportScanner;
+import dev.lockstep.maintenance.expiry.RowArchiver;
 import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
@@ -63,6 +65,7 @@ public final class Maintenance implements AutoCloseable {
   public static Maintenance start(
       MaintenanceContext context,
       QueryEngine engine,
+      ConflictChecker exactChecker,
       Path scratchDirectory,
       long maxOutputBytes,
       MaintenanceDuties duties,
@@ -109,7 +112,13 @@ public final class Maintenance implements AutoCloseable {
         duties::isCollector,
         maintenance.orphanScanner::scanCurrentCatalog);
     RowExpirer expirer =
-        new RowExpirer(context, engine, duties, metrics, earliestClock, isClockConfirmed);
+        new RowExpirer(
+            context,
+            new RowArchiver(context, engine, exactChecker, scratchDirectory),
+            duties,
+            metrics,
+            earliestClock,
+            isClockConfirmed);
     context
         .scheduler()
         .execute(

@@ -90,6 +90,14 @@ public interface InternalSession extends AutoCloseable {
   /** Like {@link #aggregateFile}, for the rows of {@code entry} that are live in {@code table}. */
   Optional<Batch> aggregateLiveRows(Table table, FileEntry entry, Rollup rollup, long maxHeapBytes);
 
+  /**
+   * Returns the groups of the archive of {@code rollup} over the live {@code rows} of {@code
+   * table}, merged with the {@code groups} of {@code archive}. It is empty as {@link
+   * #aggregateFile} is.
+   */
+  Optional<Batch> mergeWithArchive(
+      Table table, Filter rows, Rollup rollup, Table archive, Filter groups, long maxHeapBytes);
+
   /** Returns, for each of {@code files}, the positions of the rows that are not live. */
   List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files);
 

@@ -100,7 +100,15 @@ public interface QueryEngine extends AutoCloseable {
    * Returns the rollup of a materialized view with the query {@code sql}, or throws {@code
    * INVALID_SQL} with the reason why it has none.
    */
-  DefinedRollup defineRollup(QueryContext context, String sql);
+  default DefinedRollup defineRollup(QueryContext context, String sql) {
+    return defineRollup(context, sql, /* hasArchive= */ false);
+  }
+
+  /** Throws {@code INVALID_SQL} unless the Java executor can read the archive of {@code view}. */
+  void checkArchivedView(QueryContext context, TableName view);
+
+  /** Like {@link #defineRollup(QueryContext, String)}, for a view that may have a TTL. */
+  DefinedRollup defineRollup(QueryContext context, String sql, boolean hasArchive);
 
   /**
    * Returns the signature of the view {@code name} with the query {@code sql}, for the columns that

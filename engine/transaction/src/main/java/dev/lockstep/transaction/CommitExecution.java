@@ -61,6 +61,7 @@ final class CommitExecution {
   private final OptionalLong baseVersion;
   private final List<OptionalLong> rowCounts = new ArrayList<>();
   private long skippedRowCount;
+  private List<TableName> unreachedArchives = List.of();
   private Map<TableName, BoundTable> cachedTables;
   private @Nullable SnapshotLease lease;
   private List<Long> contendedTableIds = List.of();
@@ -296,6 +297,7 @@ final class CommitExecution {
       uploads.awaitUploads();
     }
     skippedRowCount = workspace.getSkippedRowCount();
+    unreachedArchives = workspace.listUnreachedArchives();
     return workspace;
   }
 
@@ -404,7 +406,7 @@ final class CommitExecution {
       case Outcome.Committed(long version) ->
           replayed
               ? CommitResult.ofReplay(version)
-              : new CommitResult(version, false, rowCounts, skippedRowCount);
+              : new CommitResult(version, false, rowCounts, skippedRowCount, unreachedArchives);
       case Outcome.Refused(var code, String message) ->
           throw new LockstepException(
               code, replayed ? request.rights().redactRefusal(message) : message);

@@ -16,6 +16,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
@@ -130,6 +131,11 @@ public final class Transaction implements AutoCloseable {
   /** Returns the number of rows that a MAX FUTURE has excluded from the operations so far. */
   public long getSkippedRowCount() {
     return workspace.getSkippedRowCount();
+  }
+
+  /** See {@link Workspace#listUnreachedArchives}. */
+  public List<TableName> listUnreachedArchives() {
+    return workspace.listUnreachedArchives();
   }
 
   /** Records that an earlier run of the same operations had another {@code now()}. */

@@ -26,6 +26,7 @@ import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
+import dev.lockstep.maintenance.expiry.RowArchiver;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
@@ -37,6 +38,7 @@ import dev.lockstep.storage.CountingObjectStore;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.conflict.ExactConflictChecker;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,6 +140,19 @@ public final class TestWarehouse implements AutoCloseable {
         retention,
         resolver,
         SystemScheduler.INSTANCE);
+  }
+
+  public RowArchiver createArchiver(MaintenanceContext context, QueryEngine archivingEngine) {
+    return new RowArchiver(
+        context,
+        archivingEngine,
+        new ExactConflictChecker(engine, resolver, Map.of(), SystemScheduler.INSTANCE),
+        directory);
+  }
+
+  public CommitResult commitOperations(Operation... operations) {
+    return manager.commit(
+        createRequest(BaseVersion.LATEST, List.of(), DatasetRights.ALL, operations));
   }
 
   public DatasetCompactor createCompactor() {

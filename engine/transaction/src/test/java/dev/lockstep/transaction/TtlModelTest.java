@@ -187,7 +187,7 @@ final class TtlModelTest {
     return new RowExpirer(
         ShiftedSchedulers.replaceMonotonicClock(
             node.createMaintenanceContext(), () -> START.until(getTrueTime()).toNanos()),
-        node.getEngine(),
+        node.createArchiver(node.createMaintenanceContext(), node.getEngine()),
         MaintenanceDuties.ALL,
         metrics,
         this::getTrueTime,

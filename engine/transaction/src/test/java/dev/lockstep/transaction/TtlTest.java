@@ -47,7 +47,7 @@ class TtlTest extends WarehouseTestBase {
   private RowExpirer createExpirer(TestWarehouse node, QueryEngine engine) {
     return new RowExpirer(
         node.createMaintenanceContext(),
-        engine,
+        node.createArchiver(node.createMaintenanceContext(), engine),
         MaintenanceDuties.ALL,
         metrics,
         node.getCommitService()::getEarliestClockTime,
@@ -92,7 +92,7 @@ class TtlTest extends WarehouseTestBase {
             ShiftedSchedulers.replaceScheduler(
                 warehouse.createMaintenanceContext(),
                 ShiftedSchedulers.replaceWallClock(fastClock)),
-            warehouse.getEngine(),
+            warehouse.createArchiver(warehouse.createMaintenanceContext(), warehouse.getEngine()),
             MaintenanceDuties.ALL,
             metrics,
             fastClock,
@@ -173,7 +173,7 @@ class TtlTest extends WarehouseTestBase {
               new RowExpirer(
                   ShiftedSchedulers.replaceMonotonicClock(
                       other.createMaintenanceContext(), monotonicNanos::get),
-                  other.getEngine(),
+                  other.createArchiver(other.createMaintenanceContext(), other.getEngine()),
                   MaintenanceDuties.ALL,
                   metrics,
                   other.getCommitService()::getEarliestClockTime,

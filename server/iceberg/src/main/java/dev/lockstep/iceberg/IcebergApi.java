@@ -201,6 +201,7 @@ public final class IcebergApi {
         "identifiers",
         snapshot.listRelations(dataset).stream()
             .filter(Relation.TableLink.class::isInstance)
+            .filter(table -> !snapshot.isArchive(new TableName(dataset.name(), table.name())))
             .toList(),
         table ->
             Json.createObject()

@@ -244,6 +244,7 @@ final class NodeAssembly {
                 resolver,
                 SCHEDULER),
             engine,
+            new ExactConflictChecker(engine, resolver, Map.of(), SCHEDULER),
             createEmptyDirectory("compaction"),
             config.tuning().compactedFileBytes(),
             duties,

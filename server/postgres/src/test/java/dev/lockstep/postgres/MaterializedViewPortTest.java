@@ -3,10 +3,37 @@ package dev.lockstep.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MaterializedViewPortTest extends EndpointTestBase {
+  @Test
+  void createsAViewWithATtlAndReportsADeleteThatMissesItsArchive() throws SQLException {
+    execute("CREATE SCHEMA archives");
+    execute("CREATE TABLE archives.events (tenant int, t timestamptz, n int, speed float8)");
+    execute(
+        "INSERT INTO archives.events VALUES (1, '2027-01-01 10:00Z', 3, 1), (1, '2027-01-01 23:30Z', 5, 3), (2, '2027-01-01', 7, 1)");
+    execute(
+        """
+        CREATE MATERIALIZED VIEW archives.daily TTL day + INTERVAL '500 years' AS
+        SELECT tenant, date_trunc('day', t) AS day, sum(n) AS total, avg(n) AS mean, variance(speed) AS spread
+        FROM archives.events GROUP BY 1, 2""");
+
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("DELETE FROM archives.events WHERE n = 7");
+      assertThat((Throwable) statement.getWarnings())
+          .hasMessageContaining("archives.daily were not deleted");
+    }
+    // The buckets of an archive cannot follow the reader's zone.
+    execute("SET TimeZone = 'Europe/Berlin'");
+    assertThat(query("SELECT total || ' ' || spread FROM archives.daily")).containsExactly("8 2");
+    assertThat(query("SELECT tablename FROM pg_tables WHERE schemaname = 'archives'"))
+        .containsExactly("events");
+    execute("RESET TimeZone");
+    execute("DROP MATERIALIZED VIEW archives.daily WITH ARCHIVE");
+  }
+
   @Test
   void translatesTheQueryAndListsTheView() throws SQLException {
     execute("CREATE SCHEMA rollups");

@@ -99,7 +99,12 @@ public sealed interface Change {
   record AlterTable(TableTarget target, TableSchema schema) implements OnTable, WithoutEntries {
     @Override
     public FeatureSet getRequiredFeatures() {
-      return schema.getRequiredFeatures();
+      return schema
+          .getRequiredFeatures()
+          .plus(
+              schema.listArchivedRollups().isEmpty()
+                  ? FeatureSet.NONE
+                  : FeatureSet.of(Feature.VIEW_ARCHIVES));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
@@ -283,6 +284,26 @@ public final class Snapshot {
     Optional<Table> table = findTable(name);
     observer.accept(new Definition.Schema(name));
     return table.map(Table::getSchema);
+  }
+
+  /** Returns the rollup of the materialized view {@code name}, if there is such a view. */
+  public Optional<Rollup> findRollup(TableName name) {
+    if (!(findRelation(name).orElse(null) instanceof Relation.View view)
+        || !view.isMaterialized()) {
+      return Optional.empty();
+    }
+    return findTable(new TableName(name.dataset(), view.baseTable())).stream()
+        .flatMap(table -> table.getSchema().rollups().stream())
+        .filter(rollup -> name.equals(new TableName(name.dataset(), rollup.viewName())))
+        .findFirst();
+  }
+
+  /** Returns whether {@code name} is the archive of a view, which no listing of tables shows. */
+  public boolean isArchive(TableName name) {
+    return Rollup.findArchivedView(name)
+        .flatMap(this::findRollup)
+        .filter(Rollup::hasArchive)
+        .isPresent();
   }
 
   /** Returns the table, or throws {@code TABLE_NOT_FOUND}. */

@@ -215,6 +215,10 @@ public record TableSchema(
     return hasLatestBy() ? Optional.of(getColumn(properties.latestByColumnId())) : Optional.empty();
   }
 
+  public List<Rollup> listArchivedRollups() {
+    return rollups.isEmpty() ? rollups : rollups.stream().filter(Rollup::hasArchive).toList();
+  }
+
   public Optional<Ttl> findTtl() {
     return Optional.ofNullable(properties.ttl());
   }

@@ -47,11 +47,11 @@ public record Ttl(int columnId, int unitCount, Unit unit) {
 
   /** Returns the expression that follows {@code SET TTL}. */
   public String toSql(TableSchema schema) {
-    return Identifiers.quote(schema.getColumn(columnId).name())
-        + " + INTERVAL "
-        + unitCount
-        + " "
-        + unit;
+    return toSql(schema.getColumn(columnId).name());
+  }
+
+  public String toSql(String columnName) {
+    return Identifiers.quote(columnName) + " + INTERVAL " + unitCount + " " + unit;
   }
 
   SchemaProtos.Ttl toProto() {

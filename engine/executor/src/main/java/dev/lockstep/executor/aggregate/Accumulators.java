@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
+import dev.lockstep.executor.expression.ValueStates;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.executor.plan.AggregateCall;
@@ -35,6 +36,23 @@ public final class Accumulators {
               : new DistinctAccumulator(accumulator, memory);
     }
     return call.filter() == null ? accumulator : new FilteringAccumulator(accumulator);
+  }
+
+  /**
+   * Returns whether a view's sketch can compute {@code call}. Without one, {@link #create} refuses
+   * all calls whose estimate would differ from DuckDB's.
+   */
+  public static boolean canSketch(AggregateCall call) {
+    if (call.distinct() || !call.sortKeys().isEmpty() || call.arguments().size() != 1) {
+      return false;
+    }
+    ValueType input = call.arguments().getFirst().type();
+    return switch (call.name()) {
+      case "approx_count_distinct" -> ValueStates.supportsType(input);
+      case "approx_quantile" ->
+          call.option() != null && ValueStates.isOrdered(input) && input.equals(call.type());
+      default -> false;
+    };
   }
 
   private static Accumulator createFunction(AggregateCall call, MemoryAccount memory) {
@@ -85,11 +103,28 @@ public final class Accumulators {
       case "first", "arbitrary" -> createChoice(call, ChoiceAccumulator.Rule.FIRST, memory);
       case "last" -> createChoice(call, ChoiceAccumulator.Rule.LAST, memory);
       case "any_value" -> createChoice(call, ChoiceAccumulator.Rule.FIRST_NOT_NULL, memory);
-      case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" ->
-          input.kind() == Kind.DOUBLE
-              ? new VarianceAccumulator(
-                  !call.name().endsWith("_pop"), call.name().startsWith("stddev"))
-              : null;
+      case "stddev",
+          "stddev_samp",
+          "stddev_pop",
+          "variance",
+          "var_samp",
+          "var_pop",
+          "variance_state" ->
+          input.kind() == Kind.DOUBLE ? new VarianceAccumulator(call.name()) : null;
+      case "merge_stddev",
+          "merge_stddev_samp",
+          "merge_stddev_pop",
+          "merge_variance",
+          "merge_var_samp",
+          "merge_var_pop",
+          "merge_variance_state" ->
+          new VarianceAccumulator(call.name());
+      case "distinct_state", "merge_distinct_state" ->
+          SketchAccumulator.createState(Sketch.Distinct::new, call, memory);
+      case "quantile_state", "merge_quantile_state" ->
+          SketchAccumulator.createState(Sketch.Quantiles::new, call, memory);
+      case "merge_approx_count_distinct" -> SketchAccumulator.createDistinctCount(call, memory);
+      case "merge_approx_quantile" -> SketchAccumulator.createQuantile(call, memory);
       case "median", "quantile_cont" ->
           option != null && (input.isFloating() || input.isExact())
               ? new QuantileAccumulator(call, /* interpolates= */ true, memory)

@@ -16,6 +16,8 @@ final class Functions {
       Map.of(
           "step_bucket",
           TimeSteps::createBucketKernel,
+          ValueStates.FUNCTION,
+          _ -> ValueStates.createKernel(),
           "double_bits",
           _ -> Kernel.mapRows(values -> Double.doubleToRawLongBits((Double) values[0])));
 

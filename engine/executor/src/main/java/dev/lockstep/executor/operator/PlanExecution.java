@@ -140,7 +140,7 @@ public final class PlanExecution implements BatchSource {
 
   /** Throws {@link UnsupportedPlanException} for an unknown aggregate or window function. */
   public static void checkCall(AggregateCall call) {
-    if (!WindowFunction.NAMES.contains(call.name())) {
+    if (!WindowFunction.NAMES.contains(call.name()) && !Accumulators.canSketch(call)) {
       var _ = Accumulators.create(call, _ -> {});
     }
   }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A call of an aggregate or window function, under DuckDB's name. Only rewrites for rollups call
- * {@code merge_count(count)} and {@code merge_avg(sum, count)}.
+ * {@code variance_state}, {@code distinct_state} and {@code quantile_state}, and the functions with
+ * {@link #MERGE_PREFIX}, which read states.
  *
  * @param option the separator of {@code string_agg}, the fraction of a quantile, or a NULL of the
  *     type that {@code merge_avg} averages
@@ -24,6 +25,8 @@ public record AggregateCall(
     @Nullable Expression filter,
     List<SortKey> sortKeys,
     @Nullable Constant option) {
+  public static final String MERGE_PREFIX = "merge_";
+
   /** Returns the arguments, followed by the sort keys and by the filter. */
   public List<Expression> listInputs() {
     List<Expression> inputs = new ArrayList<>(arguments);

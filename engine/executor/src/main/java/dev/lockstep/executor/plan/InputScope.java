@@ -87,6 +87,11 @@ record InputScope(List<ValueType> types) {
     Constant option = null;
     if (data.has("separator")) {
       option = new Constant(data.path("separator").asText(), ValueType.VARCHAR);
+    } else if (name.equals("approx_quantile")) {
+      checkSupported(data.path("quantiles").size() == 1, "aggregate " + name);
+      // DuckDB has rounded the fraction to a float.
+      String fraction = Float.toString(data.path("quantiles").path(0).floatValue());
+      option = new Constant(Double.valueOf(fraction), ValueType.DOUBLE);
     } else if (data.has("quantiles")) {
       checkSupported(
           data.path("quantiles").size() == 1 && data.has("desc") && !data.path("desc").asBoolean(),

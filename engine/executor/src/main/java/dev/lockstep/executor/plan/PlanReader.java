@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Translates the operators of DuckDB's serialized plan, and refuses all that it does not know. */
 final class PlanReader {
@@ -36,11 +37,20 @@ final class PlanReader {
 
   private final List<Planner.StubTable> tables;
   private final Consumer<AggregateCall> callChecker;
+  private final Function<PlanNode.Aggregate, PlanNode> aggregateRewriter;
 
   /** What a reference to each CTE becomes. */
   private final Map<Integer, PlanNode> cteReplacements = new HashMap<>();
 
   PlanReader(List<Planner.StubTable> tables, Consumer<AggregateCall> callChecker) {
+    this(tables, callChecker, aggregate -> aggregate);
+  }
+
+  PlanReader(
+      List<Planner.StubTable> tables,
+      Consumer<AggregateCall> callChecker,
+      Function<PlanNode.Aggregate, PlanNode> aggregateRewriter) {
+    this.aggregateRewriter = aggregateRewriter;
     this.callChecker = callChecker;
     this.tables = tables;
   }
@@ -90,7 +100,7 @@ final class PlanReader {
               FilterPushdown.addFilter(input, scope.readExpressions(expressions)),
               List.copyOf(
                   JoinReader.selectColumns(input.listColumnRefs(), node.path("projection_map"))));
-      case "AGGREGATE_AND_GROUP_BY" -> readAggregate(node, input, scope);
+      case "AGGREGATE_AND_GROUP_BY" -> aggregateRewriter.apply(readAggregate(node, input, scope));
       case "DISTINCT" -> readDistinct(node, input, scope);
       case "ORDER_BY" -> new PlanNode.Sort(input, scope.readSortKeys(node.path("orders")));
       case "LIMIT" -> readLimit(node, input);
@@ -242,7 +252,7 @@ final class PlanReader {
     };
   }
 
-  private PlanNode readAggregate(JsonNode node, PlanNode input, InputScope scope) {
+  private PlanNode.Aggregate readAggregate(JsonNode node, PlanNode input, InputScope scope) {
     List<Expression> keys = scope.readKeys(node.path("groups"));
     List<AggregateCall> calls =
         node.path("expressions").valueStream().map(scope::readAggregate).toList();
@@ -264,11 +274,11 @@ final class PlanReader {
         .toList();
   }
 
-  private static PlanNode readDistinct(JsonNode node, PlanNode input, InputScope scope) {
+  private PlanNode readDistinct(JsonNode node, PlanNode input, InputScope scope) {
     List<Expression> keys = scope.readKeys(node.path("distinct_targets"));
     checkSupported(!keys.isEmpty(), "DISTINCT without keys");
     return keys.equals(List.<Expression>copyOf(input.listColumnRefs()))
-        ? PlanNode.Aggregate.of(input, keys, List.of())
+        ? aggregateRewriter.apply(PlanNode.Aggregate.of(input, keys, List.of()))
         : new PlanNode.TopRows(
             input, keys, scope.readSortKeys(node.path("order_by").path("orders")), ONE);
   }

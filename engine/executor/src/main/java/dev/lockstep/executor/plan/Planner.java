@@ -10,6 +10,7 @@ import dev.lockstep.format.schema.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Turns DuckDB's unoptimized plan of a statement into one that is valid for all its parameters. */
 public final class Planner {
@@ -27,17 +28,23 @@ public final class Planner {
    * index.
    *
    * @param callChecker refuses an unsupported aggregate or window function
+   * @param aggregateRewriter replaces each aggregation before the plan is optimized
    * @return empty if DuckDB reported an error
    * @throws UnsupportedPlanException if the executor lacks an operator, function or type
    */
   public static Optional<PlanNode> createPlan(
-      String json, List<StubTable> tables, Consumer<AggregateCall> callChecker) {
+      String json,
+      List<StubTable> tables,
+      Consumer<AggregateCall> callChecker,
+      Function<PlanNode.Aggregate, PlanNode> aggregateRewriter) {
     JsonNode root = parseJson(json);
     if (root.path("error").asBoolean()) {
       return Optional.empty();
     }
     return Optional.of(
-        optimizePlan(new PlanReader(tables, callChecker).readNode(root.path("plans").path(0))));
+        optimizePlan(
+            new PlanReader(tables, callChecker, aggregateRewriter)
+                .readNode(root.path("plans").path(0))));
   }
 
   /**

@@ -1,8 +1,10 @@
 package dev.lockstep.executor.rollup;
 
+import dev.lockstep.executor.aggregate.Accumulators;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Call;
 import dev.lockstep.executor.expression.Expression.Constant;
+import dev.lockstep.executor.expression.ValueStates;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.format.schema.ColumnType;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An aggregate whose results for disjoint sets of rows can be merged.
  *
- * @param function count, sum, min, max, arg_min or arg_max
+ * @param function count, sum, min, max, arg_min, arg_max, or one of the {@code _state} functions
  */
 record Measure(
     String function, List<Expression> arguments, ValueType type, @Nullable Expression filter) {
@@ -22,6 +24,15 @@ record Measure(
 
   private static final Set<String> DUPLICATE_INSENSITIVE_FUNCTIONS =
       Set.of("min", "max", "arg_min", "arg_max", "any_value");
+
+  private static final String VARIANCE = "variance_state";
+  private static final String DISTINCT = "distinct_state";
+  private static final String QUANTILES = "quantile_state";
+
+  /** The inverse of {@link #toCall}. */
+  static Measure of(AggregateCall call) {
+    return new Measure(call.name(), call.arguments(), call.type(), call.filter());
+  }
 
   private static String normalizeName(AggregateCall call) {
     return switch (call.name()) {
@@ -52,7 +63,7 @@ record Measure(
     List<Expression> arguments = call.arguments();
     Measure itself = new Measure(name, arguments, call.type(), call.filter());
     return switch (name) {
-      case "count", "min", "max" -> List.of(itself);
+      case "count", "min", "max", VARIANCE, DISTINCT, QUANTILES -> List.of(itself);
       case "sum" -> List.of(createSum(call));
       case "avg" -> List.of(createSum(call), itself.toCount());
       // These functions skip a row whose value is NULL, so its key must not win.
@@ -64,8 +75,35 @@ record Measure(
                   List.of(arguments.getLast()),
                   arguments.getLast().type(),
                   itself.createRowCondition()));
+      case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" ->
+          List.of(new Measure(VARIANCE, arguments, ValueStates.TYPE, call.filter()));
+      case "approx_count_distinct" -> listSketch(DISTINCT, call, call.filter());
+      case "approx_quantile" -> listSketch(QUANTILES, call, excludeInfinities(call));
       default -> List.of();
     };
+  }
+
+  private static List<Measure> listSketch(
+      String function, AggregateCall call, @Nullable Expression filter) {
+    return Accumulators.canSketch(call)
+        ? List.of(new Measure(function, call.arguments(), ValueStates.TYPE, filter))
+        : List.of();
+  }
+
+  /** DuckDB's {@code approx_quantile} skips them, and NaN. */
+  private static @Nullable Expression excludeInfinities(AggregateCall call) {
+    Expression value = call.arguments().getFirst();
+    return value.type().isFloating()
+        ? Expression.combineConjuncts(
+            Stream.concat(
+                    Stream.ofNullable(call.filter()),
+                    Stream.of(Expression.createPredicate("isfinite", value)))
+                .toList())
+        : call.filter();
+  }
+
+  boolean isSketch() {
+    return function.equals(DISTINCT) || function.equals(QUANTILES);
   }
 
   private static Measure createSum(AggregateCall call) {
@@ -92,6 +130,16 @@ record Measure(
               filter,
               List.of(),
               new Constant(null, call.arguments().getFirst().type()));
+      case String name
+          when states.getFirst().type().equals(ValueStates.TYPE) && !ignoresDuplicates(call) ->
+          new AggregateCall(
+              AggregateCall.MERGE_PREFIX + name,
+              states,
+              call.type(),
+              false,
+              filter,
+              List.of(),
+              call.option());
       case String name ->
           new AggregateCall(name, states, call.type(), false, filter, List.of(), null);
     };
@@ -120,7 +168,10 @@ record Measure(
           ? one
           : new Call("case", List.of(createRowCondition(), one, new Constant(0L, type)), type);
     }
-    Expression value = arguments.getFirst();
+    Expression value =
+        isSketch() || function.equals(VARIANCE)
+            ? ValueStates.createState(arguments.getFirst())
+            : arguments.getFirst();
     return filter == null
         ? value
         : new Call("case", List.of(filter, value, new Constant(null, value.type())), value.type());

@@ -13,10 +13,12 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.plan.AggregateCall;
 import dev.lockstep.executor.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -26,16 +28,61 @@ public final class RollupDefiner {
   private final List<Expression> conjuncts = new ArrayList<>();
   private final Set<Measure> measures = new LinkedHashSet<>(List.of(Measure.ROW_COUNT));
 
-  private RollupDefiner() {}
+  /** Whether each key is stored as the view computes it. */
+  private final boolean keepsKeys;
+
+  private RollupDefiner(boolean keepsKeys) {
+    this.keepsKeys = keepsKeys;
+  }
+
+  /**
+   * The archive of a view.
+   *
+   * @param keyIdsByColumnIndex the archive's column for each column of the view that is a key
+   */
+  public record Archive(RollupDefinition definition, Map<Integer, Integer> keyIdsByColumnIndex) {}
 
   /**
    * Throws {@link UnsupportedPlanException} with the construct that partial aggregates cannot hold.
    */
   public static RollupDefinition defineRollup(PlanNode plan, List<List<Constant>> parameters) {
     UnaryOperator<Expression> binder = expression -> Constants.fold(expression, parameters);
-    RollupDefiner definer = new RollupDefiner();
+    RollupDefiner definer = new RollupDefiner(/* keepsKeys= */ false);
     definer.addAggregates(plan, binder);
     return definer.createDefinition();
+  }
+
+  /** Like {@link #defineRollup}, for the groups of expired rows. */
+  public static Archive defineArchive(PlanNode plan, List<List<Constant>> parameters) {
+    UnaryOperator<Expression> binder = expression -> Constants.fold(expression, parameters);
+    RollupDefiner definer = new RollupDefiner(/* keepsKeys= */ true);
+    definer.addAggregates(plan, binder);
+    RollupDefinition definition = definer.createDefinition();
+    Map<Integer, Integer> keyIds = new HashMap<>();
+    for (ColumnRef column : plan.listColumnRefs()) {
+      findKey(plan, column, binder)
+          .map(key -> definition.dimensionsById.inverse().get(new Dimension(key, 1)))
+          .ifPresent(id -> keyIds.put(column.index(), id));
+    }
+    return new Archive(definition, keyIds);
+  }
+
+  /** Returns the key that {@code column} of {@code node} repeats, in terms of the table. */
+  private static Optional<Expression> findKey(
+      PlanNode node, ColumnRef column, UnaryOperator<Expression> binder) {
+    return switch (node) {
+      case PlanNode.Sort sort -> findKey(sort.input(), column, binder);
+      case PlanNode.Project project
+          when project.expressions().get(column.index()) instanceof ColumnRef input ->
+          findKey(project.input(), input, binder);
+      case PlanNode.Aggregate aggregate when column.index() < aggregate.keys().size() ->
+          TableRows.flattenPlan(aggregate.input(), binder)
+              .map(
+                  rows ->
+                      TableRows.inlineColumns(
+                          binder.apply(aggregate.keys().get(column.index())), rows.outputs()));
+      default -> Optional.empty();
+    };
   }
 
   private void addAggregate(PlanNode.Aggregate aggregate, UnaryOperator<Expression> binder) {
@@ -70,6 +117,10 @@ public final class RollupDefiner {
   }
 
   private void addKey(Expression key) {
+    if (keepsKeys) {
+      stepsByDimension.put(key, 1L);
+      return;
+    }
     Map<ColumnRef, Long> steps = TimeSteps.findSteps(key);
     // Storing a time's bucket, and not the key, also serves coarser keys and ranges of that time.
     if (steps.isEmpty()

@@ -100,6 +100,11 @@ public final class RollupDefinition {
     return schema;
   }
 
+  /** Returns whether the view's estimates are more accurate than those of its SQL in DuckDB. */
+  public boolean hasSketch() {
+    return measuresById.values().stream().anyMatch(Measure::isSketch);
+  }
+
   public int countKeys() {
     return dimensionsById.size();
   }

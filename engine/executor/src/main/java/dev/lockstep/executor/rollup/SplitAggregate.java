@@ -7,6 +7,7 @@ import dev.lockstep.executor.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * An aggregation in two stages. {@code partial} aggregates any part of the rows, and {@code merge}
@@ -18,10 +19,20 @@ public record SplitAggregate(PlanNode.Aggregate partial, PlanNode.Aggregate merg
 
   /** Returns empty if a call has no state that can be merged, as a median has none. */
   public static Optional<SplitAggregate> splitAggregate(PlanNode.Aggregate aggregate) {
+    return splitAggregate(aggregate, SplitAggregate::needsDistinctInputs);
+  }
+
+  /** Like {@link #splitAggregate}, with the sketches of a view instead of DuckDB's estimates. */
+  static Optional<SplitAggregate> splitIntoMeasures(PlanNode.Aggregate aggregate) {
+    return splitAggregate(aggregate, call -> call.distinct() && call.sortKeys().isEmpty());
+  }
+
+  private static Optional<SplitAggregate> splitAggregate(
+      PlanNode.Aggregate aggregate, Predicate<AggregateCall> needsDistinctInputs) {
     List<Expression> keys = new ArrayList<>(aggregate.keys());
     List<Measure> measures = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (needsDistinctInputs(call)) {
+      if (needsDistinctInputs.test(call)) {
         call.listInputs().forEach(input -> addIfAbsent(keys, input));
       } else if (Measure.decomposeCall(call).isEmpty()) {
         return Optional.empty();
@@ -40,7 +51,7 @@ public record SplitAggregate(PlanNode.Aggregate partial, PlanNode.Aggregate merg
     List<AggregateCall> merges = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
       merges.add(
-          needsDistinctInputs(call)
+          needsDistinctInputs.test(call)
               ? call.rewriteExpressions(input -> columns.get(keys.indexOf(input)))
               : Measure.createMerge(
                   call,

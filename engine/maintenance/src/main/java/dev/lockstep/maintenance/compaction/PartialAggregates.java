@@ -32,8 +32,6 @@ record PartialAggregates(
     Table table, long snapshotVersion, InternalSession session, Stager stager, MergeMemory memory) {
   private static final Logger LOG = LoggerFactory.getLogger(PartialAggregates.class);
 
-  private static final int ROW_GROUP_ROW_COUNT = 61_440;
-
   /** What the executor charges for a key or an accumulator, with room for a short string. */
   private static final long HEAP_BYTES_PER_VALUE = 128;
 
@@ -88,8 +86,7 @@ record PartialAggregates(
                         table, file, Filter.all(), rollup, FREE_HEAP_BYTES + heapBytes)
                     : session.aggregateLiveRows(table, entry, rollup, FREE_HEAP_BYTES + heapBytes))
                 .filter(groups -> groups.rowCount() <= maxGroupCount)
-                .map(
-                    groups -> stageGroups(schema, encodeGroups(schema, groups, groups.rowCount())));
+                .map(groups -> GroupFiles.stageGroups(stager, schema, groups));
     Optional<DataFile> written = runWithHeap(heapBytes, writer);
     return new PartialAggregate(
         rollup.id(),
@@ -154,7 +151,7 @@ record PartialAggregates(
                 .map(
                     touchedGroups -> {
                       BatchEncoder batches =
-                          encodeGroups(
+                          GroupFiles.encodeGroups(
                               schema, touchedGroups, Math.toIntExact(oldGroups.rowCount()));
                       try (BatchSource untouched =
                           session.openUntouchedGroups(table, schema, oldGroups, touched)) {
@@ -164,28 +161,7 @@ record PartialAggregates(
                           batches.addBatch(batch);
                         }
                       }
-                      return stageGroups(schema, batches);
+                      return GroupFiles.stageGroups(stager, schema, batches);
                     }));
-  }
-
-  private static BatchEncoder encodeGroups(
-      TableSchema schema, Batch groups, int expectedGroupCount) {
-    BatchEncoder batches = new BatchEncoder(schema.columns(), expectedGroupCount);
-    if (groups.rowCount() > 0) {
-      batches.addBatch(groups);
-    }
-    return batches;
-  }
-
-  private DataFile stageGroups(TableSchema schema, BatchEncoder batches) {
-    List<int[]> ranges = batches.sortRows(List.of(), /* rangeCount= */ 1, schema.getSortColumns());
-    // In a pack, the groups of erased rows would be stored for as long as any other file in it.
-    return stager
-        .withoutPacking()
-        .stageFile(
-            schema,
-            batches.getRowCount(),
-            encoder ->
-                ranges.forEach(range -> batches.writeRows(range, ROW_GROUP_ROW_COUNT, encoder)));
   }
 }

@@ -18,6 +18,7 @@ import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -75,6 +76,7 @@ public final class RowExpirer {
 
   private final MaintenanceContext context;
   private final QueryEngine engine;
+  private final RowArchiver archiver;
   private final MaintenanceDuties duties;
   private final MaintenanceMetrics metrics;
   private final InstantSource earliestClock;
@@ -90,7 +92,7 @@ public final class RowExpirer {
    */
   public RowExpirer(
       MaintenanceContext context,
-      QueryEngine engine,
+      RowArchiver archiver,
       MaintenanceDuties duties,
       MaintenanceMetrics metrics,
       InstantSource earliestClock,
@@ -98,7 +100,8 @@ public final class RowExpirer {
     this.isClockConfirmed = isClockConfirmed;
     this.earliestClock = earliestClock;
     this.context = context;
-    this.engine = engine;
+    this.engine = archiver.engine();
+    this.archiver = archiver;
     this.duties = duties;
     this.metrics = metrics;
     this.confirmedClock =
@@ -219,6 +222,7 @@ public final class RowExpirer {
   private void expireRows(Snapshot snapshot, List<Table> tables, Instant now) {
     List<Change> deletes = new ArrayList<>();
     List<DefinitionRead> schemaReads = new ArrayList<>();
+    List<Table> archivedTables = new ArrayList<>();
     Map<Long, Check> checks = new HashMap<>();
     for (Table table : tables) {
       Ttl ttl = table.getSchema().properties().ttl();
@@ -227,6 +231,10 @@ public final class RowExpirer {
       }
       RowPredicate predicate = createPredicate(table.getSchema(), ttl, now);
       boolean deletesRows = mayHaveMatchingRow(snapshot, table, predicate);
+      if (deletesRows && !table.getSchema().listArchivedRollups().isEmpty()) {
+        archivedTables.add(table);
+        continue;
+      }
       if (deletesRows) {
         deletes.add(
             new Change.WriteRows(
@@ -247,6 +255,21 @@ public final class RowExpirer {
         || commitDeletes(deletes, new ReadSet(snapshot.getVersion(), List.of(), schemaReads))) {
       checksByTableId.putAll(checks);
     }
+    archivedTables.forEach(table -> archiveRows(table, now));
+  }
+
+  private void archiveRows(Table table, Instant now) {
+    RowArchiver.Result result = archiver.expireRows(table, now);
+    metrics.failureCount.add(result == RowArchiver.Result.FAILED ? 1 : 0);
+    if (result != RowArchiver.Result.PARTIAL) {
+      checksByTableId.put(
+          table.getId(),
+          new Check(
+              table.getSchema().findTtl().orElseThrow(),
+              table.getContentVersion(),
+              context.scheduler().getNanos(),
+              /* hasDeletedRows= */ true));
+    }
   }
 
   private boolean commitDeletes(List<Change> deletes, ReadSet reads) {
@@ -256,12 +279,17 @@ public final class RowExpirer {
   }
 
   private static RowPredicate createPredicate(TableSchema schema, Ttl ttl, Instant now) {
-    long cutoff = Timestamps.toMicros(ttl.computeCutoff(now));
-    if (schema.getColumn(ttl.columnId()).type().kind() == TypeKind.DATE) {
-      cutoff = Math.ceilDiv(cutoff, TimeUnit.DAYS.toMicros(1));
-    }
+    long cutoff = toColumnUnits(ttl.computeCutoff(now), schema.getColumn(ttl.columnId()));
     return RowPredicate.of(
         new Filter.Range(ttl.columnId(), null, false, Value.ofLong(cutoff), false), schema);
+  }
+
+  /** Returns the first value of a temporal {@code column} that is not before {@code time}. */
+  static long toColumnUnits(Instant time, Column column) {
+    long micros = Timestamps.toMicros(time);
+    return column.type().kind() == TypeKind.DATE
+        ? Math.ceilDiv(micros, TimeUnit.DAYS.toMicros(1))
+        : micros;
   }
 
   /** A delete of no row would still fill the log and the backlog. */

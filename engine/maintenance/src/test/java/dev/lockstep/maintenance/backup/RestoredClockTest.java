@@ -3,13 +3,16 @@ package dev.lockstep.maintenance.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.catalog.Operation;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.expiry.RowArchiver;
 import dev.lockstep.maintenance.expiry.RowExpirer;
 import dev.lockstep.maintenance.proto.ConfirmedTime;
 import dev.lockstep.storage.InMemoryObjectStore;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -45,7 +48,11 @@ class RestoredClockTest extends BackupFixture {
     try (MaintainedWarehouse restored = restoreBackup(null, new InMemoryObjectStore())) {
       new RowExpirer(
               restored.context,
-              restored.engine,
+              new RowArchiver(
+                  restored.context,
+                  restored.engine,
+                  ConflictChecker.CONSERVATIVE,
+                  Path.of("unused")),
               MaintenanceDuties.ALL,
               new MaintenanceMetrics(),
               Instant::now,

@@ -1,5 +1,7 @@
 package dev.lockstep.query.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.query.rewrite.Rewrite;
 import dev.lockstep.query.rewrite.cast.IntegerParameters;
@@ -74,6 +76,12 @@ record AnalyzedStatement(
           @Override
           public String renderCatalogSource(int sourceIndex) {
             return catalogSources.get(sourceIndex);
+          }
+
+          @Override
+          public String renderArchivedView(int queryIndex) {
+            String stub = ExposedRelations.renderStub(requireNonNull(viewColumns.get(queryIndex)));
+            return requireNonNull(renderView(queryIndex).orElse(stub));
           }
 
           @Override

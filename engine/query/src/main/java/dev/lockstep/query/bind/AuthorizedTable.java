@@ -34,6 +34,11 @@ public final class AuthorizedTable implements AuthorizedRelation {
         : scanner.apply(request);
   }
 
+  /** Applies the same row filter to {@code other}, which must have its columns. */
+  AuthorizedTable replaceTable(Table other) {
+    return new AuthorizedTable(other, rowFilter);
+  }
+
   /** Returns whether a policy may hide rows. */
   public boolean isRestricted() {
     return !rowFilter.isAll();

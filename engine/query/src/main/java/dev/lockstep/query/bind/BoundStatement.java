@@ -38,7 +38,10 @@ public record BoundStatement(
   public interface Subqueries {
     String renderScan(BoundScan scan);
 
-    /** Returns empty to have the view computed from the scan of its table. */
+    /**
+     * Returns empty to have the view computed from the scan of its table. A view with an archive is
+     * then a stub, so whoever reads rows must render it.
+     */
     default Optional<String> renderView(BoundView view) {
       return Optional.empty();
     }

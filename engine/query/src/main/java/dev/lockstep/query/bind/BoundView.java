@@ -5,6 +5,7 @@ import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
@@ -22,7 +23,10 @@ import java.util.StringJoiner;
  * the statement.
  */
 public record BoundView(
-    TableName name, List<ResultColumn> columns, FilterBinder.Restriction restriction) {
+    TableName name,
+    Rollup rollup,
+    List<ResultColumn> columns,
+    FilterBinder.Restriction restriction) {
   /**
    * Returns a query for at least those rows. Its columns have the physical names of the ids from 1
    * on.

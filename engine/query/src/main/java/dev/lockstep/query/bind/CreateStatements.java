@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Renders definitions as DDL in DuckDB's dialect. Each statement ends with a semicolon. */
 final class CreateStatements {
@@ -47,10 +48,11 @@ final class CreateStatements {
   }
 
   /** The POSTGRESQL clauses keep the meaning of a view that was created on that port. */
-  static String renderView(TableName name, Relation.View view) {
+  static String renderView(TableName name, Relation.View view, Optional<String> ttl) {
     StringBuilder create =
         new StringBuilder(view.isMaterialized() ? "CREATE MATERIALIZED VIEW " : "CREATE VIEW ");
     create.append(name.toSql());
+    ttl.ifPresent(expression -> create.append(" TTL ").append(expression));
     if (!view.maxLengths().isEmpty()) {
       create.append(
           view.maxLengths().stream()

@@ -102,7 +102,7 @@ final class Definitions {
   private String renderRelation(TableName name, Relation relation) {
     Optional<Relation.View> view = RelationResolver.findView(relation);
     if (view.isPresent()) {
-      return CreateStatements.renderView(name, view.get());
+      return CreateStatements.renderView(name, view.get(), resolver.findViewTtl(name));
     }
     long tableId = resolver.findTable(name).orElseThrow().table().getId();
     return CreateStatements.renderTable(

@@ -23,6 +23,7 @@ final class MarkedSql {
   private static final char VALUE = 'v';
   private static final char TABLE = 't';
   private static final char CATALOG_SOURCE = 'c';
+  private static final char ARCHIVED_VIEW = 'a';
   private static final char VIEW_START = 's';
   private static final char VIEW_END = 'e';
 
@@ -39,6 +40,11 @@ final class MarkedSql {
     /** Renders a system table or an exposed relation. */
     default String renderCatalogSource(int sourceIndex) {
       throw new IllegalStateException("no catalog source has sourceIndex=" + sourceIndex);
+    }
+
+    /** Renders a view with an archive, which has no subquery that DuckDB could run. */
+    default String renderArchivedView(int queryIndex) {
+      throw new IllegalStateException("no view with an archive has queryIndex=" + queryIndex);
     }
 
     /** Returns empty to keep the subquery of the view. */
@@ -59,6 +65,10 @@ final class MarkedSql {
 
   static String markCatalogSource(int sourceIndex) {
     return createMarker(CATALOG_SOURCE, sourceIndex);
+  }
+
+  static String markArchivedView(int queryIndex) {
+    return createMarker(ARCHIVED_VIEW, queryIndex);
   }
 
   static String markView(int queryIndex, String subquery) {
@@ -89,6 +99,7 @@ final class MarkedSql {
         case VALUE -> result.append(substitutes.renderValue(index));
         case TABLE -> result.append(substitutes.renderTable(index));
         case CATALOG_SOURCE -> result.append(substitutes.renderCatalogSource(index));
+        case ARCHIVED_VIEW -> result.append(substitutes.renderArchivedView(index));
         case VIEW_START -> {
           Optional<String> computed = substitutes.renderView(index);
           if (computed.isPresent()) {

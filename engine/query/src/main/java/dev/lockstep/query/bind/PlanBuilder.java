@@ -14,6 +14,7 @@ import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.plan.PlanNode;
 import dev.lockstep.executor.plan.Planner;
+import dev.lockstep.executor.rollup.ViewAggregates;
 import dev.lockstep.query.rewrite.RewriteContext;
 import dev.lockstep.query.rewrite.Rewrites;
 import dev.lockstep.query.sql.template.StatementParser;
@@ -91,7 +92,7 @@ final class PlanBuilder {
     }
     return renderStatement(
             values.castJsonNumbers(requirements.jsonNumberIndexes()), requirements.needsCasts())
-        .map(sql -> readPlan(sql, columns, requirements.jsonNumberIndexes()))
+        .map(sql -> readPlan(sql, values, columns, requirements.jsonNumberIndexes()))
         .orElse(SLOTS_REFUSED);
   }
 
@@ -119,12 +120,18 @@ final class PlanBuilder {
     }
   }
 
-  private Outcome readPlan(String sql, List<ResultColumn> columns, Set<Integer> jsonNumberIndexes) {
+  private Outcome readPlan(
+      String sql, SlotValues values, List<ResultColumn> columns, Set<Integer> jsonNumberIndexes) {
+    ViewAggregates views =
+        new ViewAggregates(
+            statement.archivesByTableIndex,
+            values.castJsonNumbers(jsonNumberIndexes).listParameters(valueIndexes));
     List<String> setup = new ArrayList<>(Lists.transform(stubs, PlanBuilder::renderDefinition));
     String json = null;
     try {
       json = serializePlan(setup, sql);
-      Optional<PlanNode> root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
+      Optional<PlanNode> root =
+          Planner.createPlan(json, stubs, PlanExecution::checkCall, views::rewriteAggregate);
       // A function's lone alias names its column. A macro's does not, so names would bind
       // elsewhere.
       if (root.isEmpty()
@@ -134,11 +141,12 @@ final class PlanBuilder {
         setup.addAll(
             List.of(SERIES_MACRO.formatted("range"), SERIES_MACRO.formatted("generate_series")));
         json = serializePlan(setup, sql);
-        root = Planner.createPlan(json, stubs, PlanExecution::checkCall);
+        root = Planner.createPlan(json, stubs, PlanExecution::checkCall, views::rewriteAggregate);
       }
       if (root.isEmpty()) {
         return SLOTS_REFUSED;
       }
+      views.checkRewritten(root.get());
       List<ValueType> types = root.get().listTypes();
       boolean hasExpectedTypes =
           Lists.transform(types, ValueType::toString)

@@ -2,11 +2,13 @@ package dev.lockstep.query.bind;
 
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.executor.rollup.ArchiveDefinition;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
@@ -103,6 +105,32 @@ public final class RelationResolver {
         : rowPolicies.findRowFilter(table).map(filter -> new AuthorizedTable(table, filter));
   }
 
+  /** Returns the archive of a view of {@code source}, with the same policies. */
+  AuthorizedTable authorizeArchive(AuthorizedTable source, Rollup rollup) {
+    String dataset = source.table().getName().dataset();
+    // The archive's other column ids mean something else in the table.
+    if (!ArchiveDefinition.of(rollup).getKeyColumnIds().containsAll(source.getPolicyColumnIds())) {
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED,
+          "a policy tests a column that is no key of view %s.%s"
+              .formatted(dataset, rollup.viewName()));
+    }
+    return source.replaceTable(snapshot.getTable(rollup.getArchiveName(dataset)));
+  }
+
+  /** Returns the expression after TTL in the definition of {@code view}, which is readable. */
+  Optional<String> findViewTtl(TableName view) {
+    return snapshot
+        .findRollup(view)
+        .filter(Rollup::hasArchive)
+        .flatMap(
+            rollup ->
+                snapshot
+                    .findSchema(rollup.getArchiveName(view.dataset()))
+                    .flatMap(TableSchema::findTtl)
+                    .map(ttl -> ttl.toSql(rollup.ttlKeyName())));
+  }
+
   /** Returns the stored spelling of the name of a table or view. */
   public Optional<String> findStoredName(TableName name) {
     return findRelation(name).flatMap(_ -> snapshot.findRelation(name)).map(Relation::name);
@@ -145,6 +173,7 @@ public final class RelationResolver {
    */
   public List<Relation> listRelations(Dataset dataset, Predicate<TableName> isViewReadable) {
     return snapshot.listRelations(dataset).stream()
+        .filter(relation -> !snapshot.isArchive(new TableName(dataset.name(), relation.name())))
         .filter(
             relation -> {
               if (rowPolicies == null) {
@@ -161,6 +190,7 @@ public final class RelationResolver {
   /** Returns the tables of one of {@link #listDatasets}. */
   public List<AuthorizedTable> listTables(Dataset dataset) {
     return snapshot.listTables(dataset).stream()
+        .filter(table -> !snapshot.isArchive(table.getName()))
         .flatMap(table -> authorizeTable(table).stream())
         .toList();
   }

@@ -6,8 +6,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.executor.rollup.ArchiveDefinition;
+import dev.lockstep.executor.rollup.RollupDefinition;
+import dev.lockstep.executor.rollup.ViewAggregates;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.query.QueryContext;
@@ -24,8 +28,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -76,6 +82,11 @@ final class ResolvedStatement {
   /** The tables and views, with repetitions. */
   final List<TableName> names = new ArrayList<>();
 
+  /**
+   * By the index of their table in {@link #tables}, the views that {@link ViewAggregates} plans.
+   */
+  final Map<Integer, Optional<ViewAggregates.Archive>> archivesByTableIndex = new HashMap<>();
+
   final ViewExpansion expansion = new ViewExpansion();
 
   private final Scope scope;
@@ -100,6 +111,14 @@ final class ResolvedStatement {
   /** Returns whether it reads a system table or an exposed relation, which the shape omits. */
   boolean readsCatalog() {
     return readsCatalog;
+  }
+
+  boolean hasArchive(ResolvedQuery view) {
+    return view.sources.stream()
+        .anyMatch(
+            source ->
+                source instanceof Source.BaseTable(int index)
+                    && archivesByTableIndex.getOrDefault(index, Optional.empty()).isPresent());
   }
 
   boolean hasMissingSource() {
@@ -160,6 +179,7 @@ final class ResolvedStatement {
       }
       Streams.forEachPair(
           lists.stream(), sizes.stream(), (list, size) -> list.subList(size, list.size()).clear());
+      archivesByTableIndex.keySet().removeIf(index -> index >= tables.size());
       hasMissingSource = true;
       Source missing = new Source.Missing();
       shapeKey.add(missing);
@@ -199,7 +219,13 @@ final class ResolvedStatement {
     scope.openViews.push(name);
     try {
       int previousCount = expansion.getRelationCount();
+      int tableIndex = tables.size();
       ResolvedQuery query = resolveQuery(viewParser.apply(view.sql()), List.of(), name.dataset());
+      if (tables.size() == tableIndex + 1) {
+        ScanBinder.findRollup(tables.getLast().table(), name)
+            .filter(rollup -> rollup.hasArchive() || RollupDefinition.decode(rollup).hasSketch())
+            .ifPresent(rollup -> addViewAggregate(view, rollup));
+      }
       if (view.signature() != null) {
         addSignature(view.signature(), query.template, name.dataset());
       }
@@ -210,6 +236,25 @@ final class ResolvedStatement {
     } finally {
       scope.openViews.pop();
     }
+  }
+
+  /** Marks the last table as that of {@code rollup}, and appends its archive to the tables. */
+  private void addViewAggregate(AuthorizedRelation.View view, Rollup rollup) {
+    int tableIndex = tables.size() - 1;
+    Optional<ViewAggregates.Archive> archive = Optional.empty();
+    if (rollup.hasArchive()) {
+      tables.add(scope.resolver.authorizeArchive(tables.getLast(), rollup));
+      archive =
+          Optional.of(
+              new ViewAggregates.Archive(
+                  tableIndex + 1,
+                  tables.getLast().table().getSchema().columns(),
+                  ArchiveDefinition.of(rollup).groups()));
+      // The view's literals decide which columns of the archive its plan reads.
+      shapeKey.add(view.sql());
+    }
+    archivesByTableIndex.put(tableIndex, archive);
+    shapeKey.add(List.of(tableIndex, rollup.archiveDefinition()));
   }
 
   /** A signature is checked once for each shape, which has no table names. */
@@ -252,6 +297,12 @@ final class ResolvedStatement {
           scans[tableIndex] = new BoundScan(table, columns, Filter.all());
         }
       }
+    }
+    for (Optional<ViewAggregates.Archive> archive : archivesByTableIndex.values()) {
+      archive.ifPresent(
+          found ->
+              scans[found.tableIndex()] =
+                  new BoundScan(tables.get(found.tableIndex()), found.columns(), Filter.all()));
     }
     return List.of(scans);
   }

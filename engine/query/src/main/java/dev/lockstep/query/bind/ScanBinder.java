@@ -2,6 +2,7 @@ package dev.lockstep.query.bind;
 
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.bind.ResolvedQuery.Source;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -85,15 +87,24 @@ final class ScanBinder {
   private List<Table> bindView(Source.View view, Restriction restriction) {
     List<Table> tables = bindQuery(view.query(), restriction);
     List<ResultColumn> columns = analysis.viewColumns().get(view.query().index);
-    if (columns != null && tables.size() == 1 && hasRollupOf(tables.getFirst(), view.name())) {
-      materializedViews.put(view.query().index, new BoundView(view.name(), columns, restriction));
+    // A view without columns is an invalid source that the statement never reads.
+    if (columns != null && tables.size() == 1) {
+      findRollup(tables.getFirst(), view.name())
+          .ifPresent(
+              rollup ->
+                  materializedViews.put(
+                      view.query().index,
+                      new BoundView(view.name(), rollup, columns, restriction)));
     }
     return tables;
   }
 
-  private static boolean hasRollupOf(Table table, TableName view) {
-    return table.getSchema().rollups().stream()
-        .anyMatch(
-            rollup -> view.equals(new TableName(table.getName().dataset(), rollup.viewName())));
+  static Optional<Rollup> findRollup(Table table, TableName view) {
+    for (Rollup rollup : table.getSchema().rollups()) {
+      if (view.equals(new TableName(table.getName().dataset(), rollup.viewName()))) {
+        return Optional.of(rollup);
+      }
+    }
+    return Optional.empty();
   }
 }

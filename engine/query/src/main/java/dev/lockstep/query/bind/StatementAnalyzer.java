@@ -1,5 +1,7 @@
 package dev.lockstep.query.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lockstep.common.LockstepException;
@@ -290,6 +292,9 @@ final class StatementAnalyzer {
       }
       checkedViews.put(view.name(), columns);
       viewColumns.put(view.query().index, columns);
+      if (statement.hasArchive(view.query())) {
+        return new FromItem(MarkedSql.markArchivedView(view.query().index), () -> columns);
+      }
       HoistedViews hoisted = new HoistedViews();
       hoisted.addAll(bound.hoisted);
       String sql =
@@ -336,6 +341,11 @@ final class StatementAnalyzer {
           @Override
           public String renderTable(int tableIndex) {
             return scans.get(tableIndex).renderEmpty();
+          }
+
+          @Override
+          public String renderArchivedView(int queryIndex) {
+            return ExposedRelations.renderStub(requireNonNull(viewColumns.get(queryIndex)));
           }
 
           @Override

@@ -295,9 +295,16 @@ public final class DuckDbQueryEngine implements QueryEngine {
   }
 
   @Override
-  public DefinedRollup defineRollup(QueryContext context, String sql) {
+  public DefinedRollup defineRollup(QueryContext context, String sql, boolean hasArchive) {
     try (Execution execution = components.openExecution(context)) {
-      return RollupPlanner.defineRollup(components.caches(), execution, context, sql);
+      return RollupPlanner.defineRollup(components.caches(), execution, context, sql, hasArchive);
+    }
+  }
+
+  @Override
+  public void checkArchivedView(QueryContext context, TableName view) {
+    try (Execution execution = components.openExecution(context)) {
+      RollupPlanner.checkArchivedView(components.caches(), execution, context, view);
     }
   }
 

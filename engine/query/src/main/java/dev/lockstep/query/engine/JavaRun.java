@@ -57,6 +57,7 @@ final class JavaRun {
   private @Nullable String fallbackReason;
   private @Nullable PlannedStatement planned;
   private long parseNanos;
+  private boolean hasFallback = true;
   private Supplier<List<String>> operatorLines = List::of;
 
   JavaRun(
@@ -88,6 +89,12 @@ final class JavaRun {
 
   List<String> getOperatorLines() {
     return operatorLines.get();
+  }
+
+  /** For a statement that DuckDB cannot take over: it may use all of the node's query memory. */
+  void disableFallback() {
+    hasFallback = false;
+    runContext.removeStatementLimit();
   }
 
   /** Returns the same statement for DuckDB. */
@@ -180,14 +187,14 @@ final class JavaRun {
   }
 
   /**
-   * Returns all rows, which take memory until the execution ends, or empty unless they come from
-   * partial aggregates.
+   * Returns all rows, which take memory until the execution ends, or empty. If it {@code
+   * needsPartials}, they must come from partial aggregates.
    */
-  Optional<ViewSources.Rows> computeFromPartials() {
+  Optional<ViewSources.Rows> computeViewRows(boolean needsPartials) {
     resources.threadCount.incrementAndGet();
     Optional<ViewSources.Rows> rows = Optional.empty();
     try {
-      rows = runOrFallBack(this::readFromPartials);
+      rows = runOrFallBack(() -> readViewRows(needsPartials));
       return rows;
     } finally {
       resources.threadCount.decrementAndGet();
@@ -199,11 +206,13 @@ final class JavaRun {
     }
   }
 
-  private ViewSources.Rows readFromPartials() {
+  private ViewSources.Rows readViewRows(boolean needsPartials) {
     PlannedStatement statement = planStatement();
     try (PlanExecution running = startPlan(statement)) {
       checkSupported(
-          Iterables.any(running.listRollupDecisions(), RollupDecision.Used.class::isInstance),
+          !needsPartials
+              || Iterables.any(
+                  running.listRollupDecisions(), RollupDecision.Used.class::isInstance),
           "no partial aggregates");
       return ViewSources.Rows.read(statement.plan().types(), running, runContext);
     }
@@ -259,7 +268,7 @@ final class JavaRun {
 
   private PlannedStatement planStatement() {
     checkSupported(
-        resources.maxStatementBytes > 0 && components.config().pruningEnabled(),
+        !hasFallback || (resources.maxStatementBytes > 0 && components.config().pruningEnabled()),
         "Java executor disabled");
     long startNanos = System.nanoTime();
     context.cancellation().checkActive();

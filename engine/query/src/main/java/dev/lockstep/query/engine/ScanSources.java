@@ -265,6 +265,19 @@ final class ScanSources {
             request -> openScan(request.withEntries(List.of(entry))), context, maxHeapBytes);
   }
 
+  Optional<Batch> mergeWithArchive(
+      Table table, Filter rows, Rollup rollup, Table archive, Filter groups, long maxHeapBytes) {
+    return new RollupAggregator(table, rollup)
+        .mergeWithArchive(
+            archive,
+            request ->
+                openScan(
+                    request.withAddedFilter(
+                        request.table().getId() == table.getId() ? rows : groups)),
+            context,
+            maxHeapBytes);
+  }
+
   List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
     return scanner.findDeletedPositions(context, table, files);
   }

@@ -133,6 +133,12 @@ final class Session implements InternalSession {
   }
 
   @Override
+  public Optional<Batch> mergeWithArchive(
+      Table table, Filter rows, Rollup rollup, Table archive, Filter groups, long maxHeapBytes) {
+    return sources.mergeWithArchive(table, rows, rollup, archive, groups, maxHeapBytes);
+  }
+
+  @Override
   public List<RoaringBitmap> findDeletedPositions(Table table, List<FileEntry> files) {
     accessPolicy.checkUnrestricted("an internal scan");
     return sources.findDeletedPositions(table, files);

@@ -3,6 +3,8 @@ package dev.lockstep.query.engine;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowSource;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
@@ -88,7 +90,27 @@ record ViewSources(Components components, Execution execution, QueryContext cont
         view ->
             subqueriesByQuery.computeIfAbsent(
                 view.renderQuery(),
-                sql -> createRun(sql).computeFromPartials().map(rows -> registerRows(view, rows))));
+                sql -> computeRows(view, sql).map(rows -> registerRows(view, rows))));
+  }
+
+  /** DuckDB would compute the view from the live rows alone, and with its own estimates. */
+  private Optional<Rows> computeRows(BoundView view, String sql) {
+    boolean hasArchive = view.rollup().hasArchive();
+    JavaRun run = createRun(sql);
+    if (hasArchive) {
+      run.disableFallback();
+    }
+    Optional<Rows> rows =
+        run.computeViewRows(
+            /* needsPartials= */ !hasArchive
+                && !RollupDefinition.decode(view.rollup()).hasSketch());
+    if (hasArchive && rows.isEmpty()) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "only the Java executor reads the archive of view %s, and it stopped for: %s; filter the view by its keys"
+              .formatted(view.name(), run.getFallbackReason()));
+    }
+    return rows;
   }
 
   /** Returns what {@link #renderStatement} would decide. */

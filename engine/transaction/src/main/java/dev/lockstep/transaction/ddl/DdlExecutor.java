@@ -10,6 +10,7 @@ import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.Ttl;
@@ -40,6 +41,7 @@ public final class DdlExecutor {
   private final Workspace workspace;
   private final PolicyDefinitions policies;
   private final RandomGenerator random;
+  private final ViewArchives archives;
   private final MaterializedViews materializedViews;
   private final UnsignedViews unsignedViews;
 
@@ -47,7 +49,8 @@ public final class DdlExecutor {
     this.workspace = workspace;
     this.policies = new PolicyDefinitions(workspace);
     this.random = random;
-    this.materializedViews = new MaterializedViews(workspace);
+    this.archives = new ViewArchives(workspace, this::generateTableId);
+    this.materializedViews = new MaterializedViews(workspace, archives);
     this.unsignedViews = new UnsignedViews(workspace);
   }
 
@@ -59,6 +62,7 @@ public final class DdlExecutor {
       case DdlStatement.CreatePolicy create -> {
         checkNameLength(create.name());
         policies.createPolicy(create);
+        checkArchivedTables(create.scope().dataset());
       }
       case DdlStatement.DropPolicy drop -> policies.dropPolicy(drop);
       case DdlStatement.DropSchema drop -> dropDataset(drop);
@@ -84,10 +88,20 @@ public final class DdlExecutor {
       case DdlStatement.DropTables(var names, boolean ifExists) ->
           names.forEach(name -> findTable(name, ifExists).ifPresent(this::dropUnusedTable));
       case DdlStatement.CreateView create -> createView(create);
-      case DdlStatement.DropViews(var names, boolean ifExists, boolean isMaterialized) ->
-          names.forEach(name -> dropView(name, ifExists, isMaterialized));
+      case DdlStatement.DropViews drop -> drop.views().forEach(name -> dropView(name, drop));
     }
     return OptionalLong.empty();
+  }
+
+  private void checkArchivedTables(String dataset) {
+    Snapshot snapshot = workspace.getSnapshot();
+    for (Relation relation : snapshot.listRelations(snapshot.findDataset(dataset).orElseThrow())) {
+      if (relation instanceof Relation.View view && view.isMaterialized()) {
+        snapshot
+            .findTable(new TableName(dataset, view.baseTable()))
+            .ifPresent(table -> archives.checkTable(BoundTable.of(table)));
+      }
+    }
   }
 
   public void createDataset(String name, boolean ifNotExists) {
@@ -117,7 +131,15 @@ public final class DdlExecutor {
     }
     relations.forEach(
         relation -> unsignedViews.signDependents(new TableName(dataset.name(), relation.name())));
-    workspace.getSnapshot().listTables(dataset).forEach(table -> dropTable(BoundTable.of(table)));
+    List<Table> tables = workspace.getSnapshot().listTables(dataset);
+    for (Table table : tables) {
+      for (Rollup rollup : table.getSchema().listArchivedRollups()) {
+        archives.checkEmpty(
+            workspace.getSnapshot().getTable(rollup.getArchiveName(dataset.name())),
+            new TableName(dataset.name(), rollup.viewName()));
+      }
+    }
+    tables.forEach(table -> dropTable(BoundTable.of(table)));
     for (Relation relation : relations) {
       if (relation instanceof Relation.View) {
         TableName name = new TableName(dataset.name(), relation.name());
@@ -146,6 +168,11 @@ public final class DdlExecutor {
     workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), table.schema()));
     replaced.ifPresent(materializedViews::transferViews);
     return table;
+  }
+
+  /** Returns the archive of {@code rollup}, a view in {@code dataset}, without its groups. */
+  public BoundTable clearArchive(String dataset, Rollup rollup) {
+    return archives.clearArchive(dataset, rollup);
   }
 
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
@@ -204,6 +231,7 @@ public final class DdlExecutor {
         if (changesColumns) {
           materializedViews.checkViews(table);
         }
+        archives.checkTable(table);
       } else {
         workspace.getReads().recordSchema(table.name());
       }
@@ -256,7 +284,8 @@ public final class DdlExecutor {
       return;
     }
     Optional<Relation> existing = findRelation(name);
-    existing.ifPresent(relation -> releaseView(name, relation, create.isMaterialized()));
+    Optional<Rollup> replacedRollup =
+        existing.flatMap(relation -> releaseView(name, relation, create.isMaterialized()));
     String sql =
         create.columnNames().isEmpty()
             ? create.query().toString()
@@ -264,25 +293,28 @@ public final class DdlExecutor {
                 .formatted(
                     create.query(),
                     String.join(", ", Lists.transform(create.columnNames(), Identifiers::quote)));
-    String storedText = sql + create.postgresTemplate();
+    // The PostgreSQL port would read the template in place of the view, and so miss its archive.
+    String template = create.ttl() == null ? create.postgresTemplate() : "";
+    String storedText = sql + template;
     ViewLimits.checkLength(name, storedText);
     ViewSignature signature =
         workspace
             .getEngine()
             .createViewSignature(workspace.getQueryContext(), name, sql, create.isTranslated());
     ViewLimits.checkTotalLength(workspace.getSnapshot(), name, storedText, signature);
-    String baseTable = create.isMaterialized() ? materializedViews.addRollup(name, sql) : "";
+    String baseTable =
+        create.isMaterialized()
+            ? materializedViews.addRollup(name, sql, create.ttl(), replacedRollup)
+            : "";
     workspace.addDefinitionChange(
         new Change.PutView(
-            name,
-            sql,
-            create.maxLengths(),
-            create.postgresTemplate(),
-            baseTable,
-            existing.isPresent()));
+            name, sql, create.maxLengths(), template, baseTable, existing.isPresent()));
     workspace.addDefinitionChange(new Change.SignView(name, signature));
     // Binding the view as readers will rejects bad SQL, unreadable tables and cycles.
     describeQuery("SELECT * FROM " + name.toSql());
+    if (create.ttl() != null) {
+      workspace.getEngine().checkArchivedView(workspace.getQueryContext(), name);
+    }
   }
 
   private StatementDescription describeQuery(String sql) {
@@ -292,12 +324,14 @@ public final class DdlExecutor {
     return description;
   }
 
-  private void dropView(TableName name, boolean ifExists, boolean isMaterialized) {
+  private void dropView(TableName name, DdlStatement.DropViews drop) {
     Optional<Relation> view = findRelation(name);
     if (view.isPresent()) {
-      releaseView(name, view.get(), isMaterialized);
+      releaseView(name, view.get(), drop.isMaterialized())
+          .filter(Rollup::hasArchive)
+          .ifPresent(rollup -> archives.dropArchive(name.dataset(), rollup, drop.dropsArchives()));
       workspace.addDefinitionChange(new Change.DropView(name));
-    } else if (!ifExists) {
+    } else if (!drop.ifExists()) {
       throw new LockstepException(
           ErrorCode.TABLE_NOT_FOUND, "view %s does not exist".formatted(name));
     }
@@ -322,7 +356,7 @@ public final class DdlExecutor {
 
   /** Checks the right first, so that an error does not reveal which names exist. */
   private Optional<Relation> findRelation(TableName name) {
-    workspace.getRights().checkWritable(name.dataset());
+    workspace.checkWritable(name);
     workspace.getReads().recordDefinition(new Definition.RelationName(name));
     return workspace.getSnapshot().findRelation(name);
   }
@@ -345,8 +379,11 @@ public final class DdlExecutor {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
-  /** Checks the kind of a view that is being dropped or replaced, and removes its rollup. */
-  private void releaseView(TableName name, Relation relation, boolean isMaterialized) {
+  /**
+   * Checks the kind of a view that is being dropped or replaced, and removes and returns its
+   * rollup.
+   */
+  private Optional<Rollup> releaseView(TableName name, Relation relation, boolean isMaterialized) {
     if (!(relation instanceof Relation.View view)) {
       throw createError(name + " is a table, not a view");
     }
@@ -358,9 +395,7 @@ public final class DdlExecutor {
                   : " is a materialized view; use DROP MATERIALIZED VIEW"));
     }
     unsignedViews.signDependents(name);
-    if (isMaterialized) {
-      materializedViews.removeRollup(name, view);
-    }
+    return isMaterialized ? materializedViews.removeRollup(name, view) : Optional.empty();
   }
 
   private static void checkNameLength(String name) {

@@ -11,58 +11,107 @@ import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.query.DefinedRollup;
+import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the rollups of tables in step with their materialized views. A view is bound like any
- * other, and so always equals its query. Its rollup only makes that query faster.
+ * other, and so always equals its query. Its rollup only makes that query faster, unless it has an
+ * archive.
  */
-record MaterializedViews(Workspace workspace) {
+record MaterializedViews(Workspace workspace, ViewArchives archives) {
   /** Each adds a pass and an object to every file that compaction writes. */
   private static final int MAX_VIEWS_PER_TABLE = 16;
 
   /**
    * Adds the rollup of {@code view} to the table that {@code sql} reads, and returns that table's
    * name.
+   *
+   * @param replaced the rollup of the view that this one replaces. Its archive stays if it fits.
    */
-  String addRollup(TableName view, String sql) {
+  String addRollup(
+      TableName view, String sql, DdlStatement.@Nullable SetTtl ttl, Optional<Rollup> replaced) {
+    DefinedRollup defined = defineRollup(view, sql, /* hasArchive= */ ttl != null);
+    BoundTable table = workspace.resolveTable(defined.table());
+    Rollup rollup = toRollup(view, defined, ttl == null ? "" : ttl.column());
+    Optional<Rollup> archived = replaced.filter(Rollup::hasArchive);
+    boolean keepsArchive =
+        archived.isPresent()
+            && archived.get().archiveDefinition().equals(rollup.archiveDefinition())
+            && workspace.getSnapshot().findRelation(view).orElse(null) instanceof Relation.View old
+            && new TableName(view.dataset(), old.baseTable()).equals(table.name());
+    if (archived.isPresent() && !keepsArchive) {
+      archives.dropArchive(view.dataset(), archived.get(), /* dropsGroups= */ false);
+    }
+    if (ttl != null) {
+      TableSchema schema = archives.defineArchive(table, rollup, defined, ttl);
+      if (keepsArchive) {
+        archives.replaceTtl(view.dataset(), rollup, schema);
+      } else {
+        archives.createArchive(view.dataset(), rollup, schema);
+      }
+    }
+    addRollup(table, rollup);
+    return table.name().name();
+  }
+
+  private static Rollup toRollup(TableName view, DefinedRollup defined, String ttlKeyName) {
+    return Rollup.of(view.name(), defined.definition())
+        .withArchive(defined.archiveDefinition(), ttlKeyName);
+  }
+
+  private DefinedRollup defineRollup(TableName view, String sql, boolean hasArchive) {
     DefinedRollup defined =
         workspace
             .getEngine()
             .defineRollup(
                 workspace.getQueryContext().toBuilder().setDefaultDataset(view.dataset()).build(),
-                sql);
+                sql,
+                hasArchive);
     if (!defined.table().equals(new TableName(view.dataset(), defined.table().name()))) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "materialized view %s must be in the dataset of its table %s"
               .formatted(view, defined.table()));
     }
-    BoundTable table = workspace.resolveTable(defined.table());
+    workspace.checkNoArchive(defined.table());
+    return defined;
+  }
+
+  private void addRollup(BoundTable table, Rollup rollup) {
     List<Rollup> rollups = new ArrayList<>(table.schema().rollups());
-    rollups.removeIf(orphan -> getViewName(table, orphan).equals(view));
+    rollups.removeIf(orphan -> getViewName(table, orphan).equals(getViewName(table, rollup)));
     if (rollups.size() >= MAX_VIEWS_PER_TABLE) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
           "table %s has the limit of %d materialized views"
               .formatted(table.name(), MAX_VIEWS_PER_TABLE));
     }
-    rollups.add(Rollup.of(view.name(), defined.definition()));
+    rollups.add(rollup);
     replaceRollups(table, rollups);
-    return table.name().name();
+    if (rollup.hasArchive()) {
+      // A DELETE that was bound on an older schema would miss the archive.
+      BoundTable altered = workspace.resolveTable(table.name());
+      workspace.addDefinitionChange(
+          new Change.AlterTable(altered.toTarget(), altered.schema().invalidateWriters()));
+      archives.checkTable(workspace.resolveTable(table.name()));
+    }
   }
 
-  void removeRollup(TableName name, Relation.View view) {
+  Optional<Rollup> removeRollup(TableName name, Relation.View view) {
+    Optional<Rollup> removed = workspace.getSnapshot().findRollup(name);
     BoundTable table = workspace.resolveTable(new TableName(name.dataset(), view.baseTable()));
     replaceRollups(
         table,
         table.schema().rollups().stream()
             .filter(rollup -> !getViewName(table, rollup).equals(name))
             .toList());
+    return removed;
   }
 
   /**
@@ -109,11 +158,20 @@ record MaterializedViews(Workspace workspace) {
 
   /** An earlier release may have accepted a view that could not be created today. */
   private void transferRollup(BoundTable replaced, Rollup rollup, Relation.View view) {
+    TableName name = getViewName(replaced, rollup);
+    BoundTable table = workspace.resolveTable(replaced.name());
     try {
-      var _ = addRollup(getViewName(replaced, rollup), view.sql());
+      Rollup transferred =
+          toRollup(name, defineRollup(name, view.sql(), rollup.hasArchive()), rollup.ttlKeyName());
+      if (!transferred.archiveDefinition().equals(rollup.archiveDefinition())) {
+        throw new LockstepException(
+            ErrorCode.INVALID_SQL,
+            "its archive needs the columns that it reads at the same positions, with the same types");
+      }
+      addRollup(table, transferred);
     } catch (LockstepException e) {
-      BoundTable table = workspace.resolveTable(replaced.name());
       if (e.getCode() != ErrorCode.INVALID_SQL
+          || rollup.hasArchive()
           || findChangedColumn(rollup, replaced.schema(), table.schema()).isPresent()) {
         throw e;
       }

@@ -163,7 +163,7 @@ record PolicyDefinitions(Workspace workspace) {
         .recordDefinition(new Definition.TablePolicies(table.name().dataset(), table.id()));
   }
 
-  private List<Map.Entry<String, String>> listPolicies(String dataset, long tableId) {
+  List<Map.Entry<String, String>> listPolicies(String dataset, long tableId) {
     workspace.getReads().recordDefinition(new Definition.TablePolicies(dataset, tableId));
     return listPolicies(workspace.getSnapshot(), dataset, tableId);
   }
@@ -195,7 +195,11 @@ record PolicyDefinitions(Workspace workspace) {
           ErrorCode.TABLE_NOT_FOUND, "dataset '%s' does not exist".formatted(scope.dataset()));
     }
     TableName name = scope.table();
-    return name == null ? null : workspace.resolveTable(name);
+    if (name == null) {
+      return null;
+    }
+    workspace.checkNoArchive(name);
+    return workspace.resolveTable(name);
   }
 
   private Map<String, String> getConditions(String dataset, @Nullable BoundTable table) {

@@ -69,10 +69,13 @@ public final class DmlExecutor {
       case Update update ->
           runInSession(
               update, update.target(), (query, session) -> executeUpdate(update, query, session));
-      case Delete delete -> executeDelete(delete, countsDeletedRows);
+      case Delete delete -> deleteWithArchives(delete, countsDeletedRows);
       case Truncate(List<TableName> names) -> {
-        names.forEach(
-            name -> deleteBlindly(workspace.resolveWritableTable(name), RowPredicate.ALL_ROWS));
+        for (TableName name : names) {
+          BoundTable table = workspace.resolveWritableTable(name);
+          deleteBlindly(table, RowPredicate.ALL_ROWS);
+          new ArchiveDeletes(workspace, table).applyPredicate(RowPredicate.ALL_ROWS);
+        }
         yield OptionalLong.empty();
       }
     };
@@ -131,6 +134,29 @@ public final class DmlExecutor {
     return predicate.isPresent() && !query.table().schema().hasPrimaryKey()
         ? applier.applyReplacement(predicate.get())
         : applier.applyChanges();
+  }
+
+  private OptionalLong deleteWithArchives(Delete delete, boolean countsRows) {
+    BoundTable table = workspace.resolveWritableTable(delete.target().table());
+    if (table.schema().listArchivedRollups().isEmpty()) {
+      return executeDelete(delete, countsRows);
+    }
+    ArchiveDeletes archives = new ArchiveDeletes(workspace, table);
+    Optional<RowPredicate> predicate =
+        findStoredPredicate(
+            delete.target(),
+            delete.using(),
+            delete.where(),
+            (name, condition) -> bindPredicate(name, table.schema(), condition));
+    if (predicate.isPresent()) {
+      archives.applyPredicate(predicate.get());
+      return executeDelete(delete, countsRows);
+    }
+    // A subquery must see neither the table's nor an archive's part of this statement.
+    QueryContext previousContext = workspace.getQueryContext();
+    OptionalLong rowCount = executeDelete(delete, countsRows);
+    archives.applyStatement(delete, previousContext);
+    return rowCount;
   }
 
   private OptionalLong executeDelete(Delete delete, boolean countsRows) {
@@ -225,7 +251,7 @@ public final class DmlExecutor {
   }
 
   /** Binds the select list {@code change}, and prunes by the joins and subqueries of its rows. */
-  private static String bindChanges(
+  static String bindChanges(
       TableSession session,
       ChangeQuery query,
       String change,
@@ -242,7 +268,7 @@ public final class DmlExecutor {
   }
 
   /** The target comes last, because DuckDB lets a FROM item see the columns to its left. */
-  private static String addTables(
+  static String addTables(
       ChangeQuery query,
       String change,
       @Nullable SqlFragment otherTables,

@@ -9,6 +9,7 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.transaction.ddl.DdlExecutor;
@@ -108,19 +109,26 @@ public final class TableRestorer {
         workspace.getReads().recordClone(clone.id(), BoundTable.of(source));
       }
       copyEntries(source, snapshot, clone);
+      if (clone.name().equals(source.getName())) {
+        restoreArchives(source, snapshot);
+      }
     }
   }
 
   private static List<Table> listTables(Snapshot snapshot, String dataset) {
-    return snapshot.listTables(
-        snapshot
-            .findDataset(dataset)
-            .orElseThrow(
-                () ->
-                    new LockstepException(
-                        ErrorCode.TABLE_NOT_FOUND,
-                        "dataset '%s' does not exist at version %d"
-                            .formatted(dataset, snapshot.getBaseVersion()))));
+    return snapshot
+        .listTables(
+            snapshot
+                .findDataset(dataset)
+                .orElseThrow(
+                    () ->
+                        new LockstepException(
+                            ErrorCode.TABLE_NOT_FOUND,
+                            "dataset '%s' does not exist at version %d"
+                                .formatted(dataset, snapshot.getBaseVersion()))))
+        .stream()
+        .filter(table -> !snapshot.isArchive(table.getName()))
+        .toList();
   }
 
   private void readSource(VersionSelector selector, Consumer<Snapshot> reader) {
@@ -143,6 +151,25 @@ public final class TableRestorer {
     ddlExecutor.createDataset(source.getName().dataset(), /* ifNotExists= */ true);
     copyEntries(
         source, snapshot, ddlExecutor.copyDefinition(source.getName(), source, snapshot, ttl));
+    restoreArchives(source, snapshot);
+  }
+
+  /**
+   * Gives the current views of a restored table the archives that they had with {@code source}. The
+   * archive of a later view becomes empty, since the restored rows would otherwise count twice.
+   */
+  private void restoreArchives(Table source, Snapshot snapshot) {
+    String dataset = source.getName().dataset();
+    for (Rollup rollup : workspace.resolveTable(source.getName()).schema().listArchivedRollups()) {
+      BoundTable archive = ddlExecutor.clearArchive(dataset, rollup);
+      if (source.getSchema().rollups().stream()
+          .anyMatch(
+              old ->
+                  old.getArchiveName(dataset).equals(archive.name())
+                      && old.archiveDefinition().equals(rollup.archiveDefinition()))) {
+        copyEntries(snapshot.getTable(archive.name()), snapshot, archive);
+      }
+    }
   }
 
   private void copyEntries(Table source, Snapshot snapshot, BoundTable table) {

@@ -110,9 +110,11 @@ final class DdlParser {
     boolean ifExists = cursor.accept("IF EXISTS");
     List<TableName> names = cursor.readList(cursor::readTableName);
     cursor.rejectUnsupported("views are bound when read, so drop them by name", "CASCADE");
+    boolean isMaterialized = kind == StatementKind.DROP_MATERIALIZED_VIEW;
     return kind == StatementKind.DROP_TABLE
         ? new DropTables(names, ifExists)
-        : new DropViews(names, ifExists, kind == StatementKind.DROP_MATERIALIZED_VIEW);
+        : new DropViews(
+            names, ifExists, isMaterialized, isMaterialized && cursor.accept("WITH ARCHIVE"));
   }
 
   private CreateMode parseCreateMode(String objectKeyword) {
@@ -129,6 +131,8 @@ final class DdlParser {
     CreateMode mode = parseCreateMode(isMaterialized ? "MATERIALIZED VIEW" : "VIEW");
     TableName view = cursor.readTableName();
     List<String> columnNames = cursor.isAt("(") ? cursor.readColumnList() : List.of();
+    DdlStatement.SetTtl ttl =
+        isMaterialized && cursor.accept("TTL") ? PropertyParser.parseTtl(cursor) : null;
     List<Integer> maxLengths = parseMaxLengths();
     String template =
         cursor.accept("POSTGRESQL TEMPLATE") ? cursor.readIdentifier("a template") : "";
@@ -139,7 +143,7 @@ final class DdlParser {
     cursor.rejectUnsupported("a materialized view is exact from its creation", "WITH NO DATA");
     cursor.accept("WITH DATA");
     return new CreateView(
-        view, mode, columnNames, maxLengths, template, isTranslated, query, isMaterialized);
+        view, mode, columnNames, maxLengths, template, isTranslated, query, isMaterialized, ttl);
   }
 
   private SqlFragment parseQueryBeforeDataClause() {

@@ -78,10 +78,12 @@ public sealed interface DdlStatement extends Statement {
       String postgresTemplate,
       boolean isTranslated,
       SqlFragment query,
-      boolean isMaterialized)
+      boolean isMaterialized,
+      @Nullable SetTtl ttl)
       implements DdlStatement {}
 
-  record DropViews(List<TableName> views, boolean ifExists, boolean isMaterialized)
+  record DropViews(
+      List<TableName> views, boolean ifExists, boolean isMaterialized, boolean dropsArchives)
       implements DdlStatement {}
 
   /** One action of ALTER TABLE. */

@@ -49,8 +49,12 @@ final class PropertyParser {
             .or(() -> cursor.acceptToken(Token.Kind.STRING))
             .map(token -> CharMatcher.is('\'').trimFrom(token.text()))
             .orElse("");
+    // After a quoted unit, the next word belongs to the statement.
+    boolean hasUnit = INTERVAL.matcher(Ascii.toUpperCase(quantity)).matches();
     Matcher interval =
-        INTERVAL.matcher(Ascii.toUpperCase(quantity + " " + cursor.acceptIdentifier().orElse("")));
+        INTERVAL.matcher(
+            Ascii.toUpperCase(
+                hasUnit ? quantity : quantity + " " + cursor.acceptIdentifier().orElse("")));
     Ttl.Unit unit =
         interval.matches()
             ? Enums.getIfPresent(Ttl.Unit.class, requireNonNull(interval.group(2))).orNull()

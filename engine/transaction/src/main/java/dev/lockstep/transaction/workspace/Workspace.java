@@ -15,6 +15,7 @@ import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
@@ -75,6 +76,7 @@ public final class Workspace {
 
   private final SequencedSet<Long> volatileTableIds = new LinkedHashSet<>();
   private final List<CatalogRead> catalogReads = new ArrayList<>();
+  private final List<TableName> unreachedArchives = new ArrayList<>();
   private final ReadTracker reads;
   private final Overlay overlay;
   private UnaryOperator<QueryContext> statementSettings = UnaryOperator.identity();
@@ -237,8 +239,32 @@ public final class Workspace {
   }
 
   public BoundTable resolveWritableTable(TableName name) {
-    rights.checkWritable(name.dataset());
+    checkWritable(name);
     return resolveTable(name);
+  }
+
+  public void checkWritable(TableName name) {
+    rights.checkWritable(name.dataset());
+    checkNoArchive(name);
+  }
+
+  public void checkNoArchive(TableName name) {
+    // Other names need no snapshot.
+    if (Rollup.findArchivedView(name).isPresent() && getSnapshot().isArchive(name)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "%s is the archive of a materialized view, which only changes of the view's table reach"
+              .formatted(name));
+    }
+  }
+
+  public void recordUnreachedArchive(TableName view) {
+    unreachedArchives.add(view);
+  }
+
+  /** Returns a view for each time that a DELETE so far has left its expired rows as they were. */
+  public List<TableName> listUnreachedArchives() {
+    return List.copyOf(unreachedArchives);
   }
 
   /** Returns the result of {@link #resolveTable} if no definition has changed since. */

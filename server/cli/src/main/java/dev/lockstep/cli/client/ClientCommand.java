@@ -85,6 +85,9 @@ abstract class ClientCommand implements Callable<Integer> {
               + response.path("version")
               + (response.has("skipped_row_count")
                   ? "; rows skipped for MAX FUTURE: " + response.path("skipped_row_count")
+                  : "")
+              + (response.has("unreached_archives")
+                  ? "; expired rows were not deleted from: " + response.path("unreached_archives")
                   : ""));
     } else {
       printObject(response);

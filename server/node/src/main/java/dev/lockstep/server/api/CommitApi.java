@@ -125,6 +125,9 @@ final class CommitApi {
     if (result.skippedRowCount() > 0) {
       response.put("skipped_row_count", result.skippedRowCount());
     }
+    result
+        .unreachedArchives()
+        .forEach(view -> response.withArray("unreached_archives").add(view.toString()));
     return response;
   }
 

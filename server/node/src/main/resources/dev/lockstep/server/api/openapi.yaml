@@ -99,6 +99,7 @@ paths:
                   version: {type: integer}
                   replayed: {type: boolean}
                   skipped_row_count: {type: integer, description: "The rows that a MAX FUTURE has excluded. Absent if none, and in a replay."}
+                  unreached_archives: {type: array, items: {type: string}, description: "The materialized views whose expired rows a delete has left, because it tests a column that is not their key. Absent if none, and in a replay."}
         default: {$ref: "#/components/responses/Error"}
   /v1/commits/{key}:
     get:

@@ -7,6 +7,7 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.postgres.command.Command;
 import dev.lockstep.postgres.dialect.Dialect;
 import dev.lockstep.postgres.wire.MessageWriter;
@@ -152,7 +153,14 @@ record WriteRunner(
             operation,
             hasher -> statement.hashContent(parameters, hasher),
             inputs,
-            transaction -> transaction.apply(operation, cancellation));
+            transaction -> {
+              int previousCount = transaction.listUnreachedArchives().size();
+              OptionalLong rowCount = transaction.apply(operation, cancellation);
+              transaction.listUnreachedArchives().stream()
+                  .skip(previousCount)
+                  .forEach(this::reportUnreachedArchive);
+              return rowCount;
+            });
     VersionSelector selector = statement.getSelector();
     if (block.getState() != TransactionBlock.State.IDLE || block.hasSnapshotReads()) {
       return block.runWrite(selector, () -> block.applyWrite(write));
@@ -182,7 +190,14 @@ record WriteRunner(
               .formatted(result.version(), request.key()));
       return OptionalLong.empty();
     }
+    result.unreachedArchives().forEach(this::reportUnreachedArchive);
     return result.rowCounts().getFirst();
+  }
+
+  private void reportUnreachedArchive(TableName view) {
+    writer.sendNotice(
+        "the expired rows in view %s were not deleted, because the statement tests more than the view's key columns"
+            .formatted(view));
   }
 
   private CommitResult commitOrReplay(

@@ -4,6 +4,7 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.operator.ExecutionContext;
 import dev.lockstep.executor.operator.PlanExecution;
 import dev.lockstep.executor.plan.PlanNode;
+import dev.lockstep.executor.rollup.ArchiveDefinition;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.table.Table;
@@ -25,10 +26,30 @@ public record RollupAggregator(Table table, Rollup rollup) implements FileAggreg
   @Override
   public Optional<Batch> aggregateRows(
       Function<ScanRequest, Scan> scanner, ScanContext scanContext, long maxHeapBytes) {
-    ExecutionContext context = new FileAggregation(scanner, scanContext, maxHeapBytes);
     PlanNode plan = RollupDefinition.decode(rollup).createPlan(table.getSchema());
+    return runPlan(plan, List.of(table), scanner, scanContext, maxHeapBytes);
+  }
+
+  /** Like {@link #aggregateRows}, for the groups of the view's {@code archive} and of the table. */
+  public Optional<Batch> mergeWithArchive(
+      Table archive,
+      Function<ScanRequest, Scan> scanner,
+      ScanContext scanContext,
+      long maxHeapBytes) {
+    PlanNode plan =
+        ArchiveDefinition.of(rollup).createMergePlan(table.getSchema(), archive.getSchema());
+    return runPlan(plan, List.of(table, archive), scanner, scanContext, maxHeapBytes);
+  }
+
+  private static Optional<Batch> runPlan(
+      PlanNode plan,
+      List<Table> tables,
+      Function<ScanRequest, Scan> scanner,
+      ScanContext scanContext,
+      long maxHeapBytes) {
+    ExecutionContext context = new FileAggregation(scanner, scanContext, maxHeapBytes);
     try (PlanExecution execution =
-        new PlanExecution(plan, List.of(table), List.of(), context, /* rewritesPlan= */ false)) {
+        new PlanExecution(plan, tables, List.of(), context, /* rewritesPlan= */ false)) {
       return Optional.of(execution.getRoot().readAllRows(context));
     } catch (UnsupportedPlanException | ArithmeticException | DateTimeException _) {
       return Optional.empty();
