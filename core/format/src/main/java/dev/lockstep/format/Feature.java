@@ -32,6 +32,9 @@ public enum Feature {
   /** Tables share the file index of another, and the head holds its version. */
   SHARED_INDEXES(8),
 
+  /** Small files are column batches. */
+  COLUMN_BATCHES(9),
+
   /** Schemas have structs, lists or maps. */
   NESTED_COLUMNS(10),
 

@@ -12,8 +12,11 @@ public record FeatureSet(long bits) {
   public static final FeatureSet SUPPORTED = of(Feature.values());
 
   public static FeatureSet of(Feature... features) {
-    return new FeatureSet(
-        Arrays.stream(features).mapToLong(Feature::getMask).reduce(0, (a, b) -> a | b));
+    long bits = 0;
+    for (Feature feature : features) {
+      bits |= feature.getMask();
+    }
+    return new FeatureSet(bits);
   }
 
   public FeatureSet plus(FeatureSet other) {

@@ -1,5 +1,10 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.table.DataFileBuilder;
+import dev.lockstep.format.table.FileEncoding;
+import dev.lockstep.parquet.write.BatchWriter;
+import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -176,25 +181,27 @@ public final class Stager {
    *     replaces rows of an earlier one, so the files must be committed in this order.
    */
   public List<StagedFile> stageRows(TableSchema schema, RowSource source) {
-    return stageRows(schema, source, Optional::empty, WriteLayout.UNDIVIDED);
+    return stageRows(schema, source, Optional::empty, WriteLayout.UNDIVIDED, FileEncoding.PARQUET);
   }
 
   /**
    * A large batch is divided by {@code layout}. If its table declares no order, it is sorted by
    * {@code lookupColumnId}.
+   *
+   * @param smallFileEncoding must be Parquet for files that a client commits
    */
   public List<StagedFile> stageRows(
       TableSchema schema,
       RowSource source,
       Supplier<Optional<Integer>> lookupColumnId,
-      WriteLayout layout) {
+      WriteLayout layout, FileEncoding smallFileEncoding) {
     StagingOrder order = new StagingOrder(schema, lookupColumnId);
     WriteDivider divider = new WriteDivider(order, layout);
     try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
         List<ColumnBuffer> buffers = batch.get().finishBuffers();
-        return buffers.getFirst().getRowCount() == 0 ? List.of() : stageSlices(divider, buffers);
+        return buffers.getFirst().getRowCount() == 0 ? List.of() : stageSlices(divider, buffers, smallFileEncoding);
       }
       try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
         if (reader != null && schema.hasPrimaryKey()) {
@@ -230,21 +237,22 @@ public final class Stager {
       if (buffers.isEmpty()) {
         return files;
       }
-      files.addAll(stageSlices(divider, buffers));
+      files.addAll(stageSlices(divider, buffers, FileEncoding.PARQUET));
     }
   }
 
-  private List<StagedFile> stageSlices(WriteDivider divider, List<ColumnBuffer> buffers) {
+  private List<StagedFile> stageSlices(WriteDivider divider, List<ColumnBuffer> buffers, FileEncoding smallFileEncoding) {
     int rowCount = buffers.getFirst().getRowCount();
+ boolean isBatch = smallFileEncoding == FileEncoding.BATCH && BatchWriter.canEncode(buffers);
     return divider
         .divideRows(buffers)
-        .map(slice -> stageBuffers(divider.order(), slice, rowCount))
+        .map(slice -> stageBuffers(divider.order(), slice, rowCount, isBatch))
         .toList();
   }
 
   /** A slice is encoded as all {@code writeRowCount} rows would be, which takes fewer bytes. */
   private StagedFile stageBuffers(
-      StagingOrder order, List<ColumnBuffer> buffers, int writeRowCount) {
+      StagingOrder order, List<ColumnBuffer> buffers, int writeRowCount, boolean isBatch) {
     TableSchema schema = order.schema();
     LoadMemory.getCurrent()
         .reserveBytes(
@@ -258,19 +266,52 @@ public final class Stager {
     boolean isUnique =
         !schema.hasPrimaryKey()
             || keyHashes.filter(hashes -> hashes.countHashes() == rowCount).isPresent();
-    Consumer<ParquetEncoder> writer = encoder -> encoder.writeColumns(buffers);
-    if (!isUnique || !order.listColumns(rowCount).isEmpty()) {
-      RowOrder rows =
-          isUnique ? new RowOrder(rowCount) : new RowOrder(primaryKey.selectLastRows(buffers));
+    RowOrder rows =
+        !isUnique
+            ? new RowOrder(primaryKey.selectLastRows(buffers))
+            : order.listColumns(rowCount).isEmpty() ? null : new RowOrder(rowCount);
+    if (rows != null) {
       order.sortBuffers(buffers, rows);
-      writer =
-          encoder ->
-              encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     }
-    DataFile file = stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
+    Consumer<ParquetEncoder> writer =
+        rows == null
+            ? encoder -> encoder.writeColumns(buffers)
+            : encoder -> encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
+    Optional<DataFile> batch =
+        isBatch
+            ? tryStageBatch(schema, rows == null ? buffers : selectRows(buffers, rows.getRows()))
+            : Optional.empty();
+    DataFile file = batch.orElseGet(() -> stageFile(schema, writeRowCount, /* isFinal= */ false, writer));
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
+  }
+
+  private static List<ColumnBuffer> selectRows(List<ColumnBuffer> buffers, int[] rows) {
+    return List.copyOf(Lists.transform(buffers, values -> values.selectRows(rows)));
+  }
+
+  /**
+   * Stages the {@code rows} of {@code buffers}, whose primary keys must be unique, as a column batch.
+   * Returns empty if they are too large for one, or the pack is full.
+   */
+  public Optional<DataFile> tryStageBatch(TableSchema schema, List<ColumnBuffer> buffers, int[] rows) {
+    return BatchWriter.canEncode(buffers)
+        ? tryStageBatch(schema, selectRows(buffers, rows))
+        : Optional.empty();
+  }
+
+  private Optional<DataFile> tryStageBatch(TableSchema schema, List<ColumnBuffer> buffers) {
+    BatchWriter batch = new BatchWriter(buffers);
+    return tryPackFile(batch.toByteArray())
+        .map(
+            location ->
+                describeFile(schema, location, buffers.getFirst().getRowCount(), batch.getBounds())
+                    .setEncoding(FileEncoding.BATCH)
+                    .setDecodedBytes(batch.getDecodedBytes())
+                    .setNullCount(batch.getNullCount())
+                    .build())
+        .map(file -> WideBounds.omitRareBounds(schema, file));
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -413,21 +454,19 @@ public final class Stager {
   private static DataFile describeFile(
       TableSchema schema, ParquetEncoder encoder, FileLocation location) {
     DataFile file =
-        new DataFile(
-                location,
-                encoder.getRowCount(),
-                schema.id(),
-                schema.getColumnIds(),
-                List.of(),
-                encoder.getBounds())
-            .toBuilder()
+        describeFile(schema, location, encoder.getRowCount(), encoder.getBounds())
                 .setDecodedBytes(encoder.getDecodedBytes())
                 .setNullCount(encoder.getNullCount())
                 .setPageIndexBytes(encoder.getPageIndexBytes())
                 .setKeyIndex(encoder.findKeyIndex().orElse(null))
-                .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE)
                 .build();
     return WideBounds.omitRareBounds(schema, file);
+  }
+
+  private static DataFileBuilder describeFile(TableSchema schema, FileLocation location, long rowCount, Bounds bounds) {
+    return new DataFile(location, rowCount, schema.id(), schema.getColumnIds(), List.of(), bounds)
+        .toBuilder()
+        .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.lockstep.scan;
 
+import dev.lockstep.format.table.FileEncoding;
+import dev.lockstep.parquet.write.ColumnBuffer;
+import dev.lockstep.parquet.write.BatchWriter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -90,7 +93,35 @@ final class TableHistory {
   }
 
   EntryContent stageRows(List<Object[]> rows, int rowGroupSize) {
-    return new EntryContent.Rows(stageFile(getColumns(), rows, rowGroupSize));
+    // About half of the small writes of every test are batches.
+    boolean isBatch =
+        packsSmallFiles && rows.size() <= Math.min(rowGroupSize, minPaddedRowCount - 1) && rows.size() % 2 == 1;
+    List<ColumnBuffer> buffers = isBatch ? createBuffers(rows) : List.of();
+    return new EntryContent.Rows(
+        isBatch && BatchWriter.canEncode(buffers) ? stageBatch(buffers) : stageFile(getColumns(), rows, rowGroupSize));
+  }
+
+  private List<ColumnBuffer> createBuffers(List<Object[]> rows) {
+    List<ColumnBuffer> buffers =
+        getColumns().stream().map(column -> new ColumnBuffer(column, rows.size())).toList();
+    for (Object[] row : rows) {
+      IntStream.range(0, buffers.size()).forEach(index -> buffers.get(index).addObject(row[index]));
+    }
+    return buffers;
+  }
+
+  private DataFile stageBatch(List<ColumnBuffer> buffers) {
+    BatchWriter batch = new BatchWriter(buffers);
+    return new DataFile(
+            storeContent(batch.toByteArray()),
+            buffers.getFirst().getRowCount(),
+            1,
+            Lists.transform(getColumns(), Column::id),
+            List.of(),
+            batch.getBounds())
+        .toBuilder()
+        .setEncoding(FileEncoding.BATCH)
+        .build();
   }
 
   DataFile stageFile(List<Column> columns, List<Object[]> rows, int rowGroupSize) {

@@ -1,5 +1,6 @@
 package dev.lockstep.transaction;
 
+import dev.lockstep.format.table.FileEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -153,7 +154,7 @@ final class RowLoader {
                   table.schema(),
                   source,
                   () -> dependencies.lookupKeys().findColumnId(table),
-                  dependencies.config().writeLayouts().apply(table.name().dataset())));
+                  dependencies.config().writeLayouts().apply(table.name().dataset()), FileEncoding.BATCH));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

@@ -28,12 +28,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Change {
   /** Returns the features that a node needs to apply this change, or to read what it stores. */
   default FeatureSet getRequiredFeatures() {
+    FeatureSet features = FeatureSet.NONE;
     for (EntryContent content : listContents()) {
-      if (content.findFile().filter(DataFile::hasDeletionVector).isPresent()) {
-        return FeatureSet.of(Feature.DELETION_VECTORS);
+      DataFile file = content.findFile().orElse(null);
+      if (file != null && file.hasDeletionVector()) {
+        features = features.plus(FeatureSet.of(Feature.DELETION_VECTORS));
+      }
+      if (file != null && file.isBatch()) {
+        features = features.plus(FeatureSet.of(Feature.COLUMN_BATCHES));
       }
     }
-    return FeatureSet.NONE;
+    return features;
   }
 
   /** Returns the contents of the entries that this change adds. */

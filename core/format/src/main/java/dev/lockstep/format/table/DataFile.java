@@ -17,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Parquet file and what is known about its rows.
+ * A file of rows and what is known about its rows.
  *
  * @param rowCount only an estimate if no column has bounds; see {@link FileEntry#fromProto}
  * @param schemaId the schema under which the file was written, which fixes its column types
@@ -57,7 +57,8 @@ public record DataFile(
     long nullCount,
     boolean omitsBounds,
     int pageIndexBytes,
-    @Nullable StoredKeyIndex keyIndex) {
+    @Nullable StoredKeyIndex keyIndex,
+    FileEncoding encoding) {
   public static final int BYTES_PER_VALUE = 8;
 
   /** Each level is several times smaller than the one below it, so no table needs more. */
@@ -73,6 +74,9 @@ public record DataFile(
     importedNames = List.copyOf(importedNames);
     importIds = List.copyOf(importIds);
     partials = List.copyOf(partials);
+    checkArgument(
+        encoding == FileEncoding.PARQUET || location.isPacked(),
+        "the batch at location=%s is not in a pack", location);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
     checkArgument(
         deletionVector == null || deletionVector.rowCount() < rowCount,
@@ -113,7 +117,8 @@ public record DataFile(
         /* nullCount= */ 0,
         /* omitsBounds= */ false,
         /* pageIndexBytes= */ 0,
-        /* keyIndex= */ null);
+        /* keyIndex= */ null,
+ FileEncoding.PARQUET);
   }
 
   public DataFileBuilder toBuilder() {
@@ -150,6 +155,10 @@ public record DataFile(
 
   public DataFile withResolution(Resolution newResolution) {
     return toBuilder().setResolution(newResolution).build();
+  }
+
+  public boolean isBatch() {
+    return encoding == FileEncoding.BATCH;
   }
 
   public boolean hasDeletionVector() {
@@ -253,6 +262,7 @@ public record DataFile(
         .setOmitsBounds(false)
         .setPageIndexBytes(0)
         .setKeyIndex(null)
+        .setEncoding(FileEncoding.PARQUET)
         .setResolution(Comparators.min(file.resolution, Resolution.WITHIN_FILE))
         .build();
   }
@@ -278,6 +288,7 @@ public record DataFile(
             .setNullCount(nullCount)
             .setOmitsBounds(omitsBounds)
             .setPageIndexBytes(pageIndexBytes)
+            .setIsBatch(isBatch())
             .setLevel(level)
             .setResolution(RESOLUTIONS.indexOf(resolution))
             .addAllImportIds(importIds)
@@ -323,6 +334,7 @@ public record DataFile(
         proto.getNullCount(),
         proto.getOmitsBounds(),
         proto.getPageIndexBytes(),
-        proto.hasKeyIndex() ? StoredKeyIndex.fromProto(proto.getKeyIndex()) : null);
+        proto.hasKeyIndex() ? StoredKeyIndex.fromProto(proto.getKeyIndex()) : null,
+ proto.getIsBatch() ? FileEncoding.BATCH : FileEncoding.PARQUET);
   }
 }

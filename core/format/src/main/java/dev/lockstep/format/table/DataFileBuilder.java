@@ -23,12 +23,14 @@ public final class DataFileBuilder {
   private @Nullable StoredKeyIndex keyIndex;
   private boolean omitsBounds;
   private int pageIndexBytes;
+  private FileEncoding encoding;
 
   DataFileBuilder(DataFile file) {
     this.nullCount = file.nullCount();
     this.omitsBounds = file.omitsBounds();
     this.pageIndexBytes = file.pageIndexBytes();
     this.keyIndex = file.keyIndex();
+    this.encoding = file.encoding();
     this.location = file.location();
     this.rowCount = file.rowCount();
     this.schemaId = file.schemaId();
@@ -46,6 +48,11 @@ public final class DataFileBuilder {
 
   public DataFileBuilder setLocation(FileLocation location) {
     this.location = location;
+    return this;
+  }
+
+  public DataFileBuilder setEncoding(FileEncoding encoding) {
+    this.encoding = encoding;
     return this;
   }
 
@@ -133,6 +140,6 @@ public final class DataFileBuilder {
         nullCount,
         omitsBounds,
         pageIndexBytes,
-        keyIndex);
+        keyIndex, encoding);
   }
 }

@@ -125,6 +125,11 @@ public final class ByteSink extends OutputStream {
     size += Integer.BYTES;
   }
 
+  /** Overwrites 4 bytes of the content. */
+  public void setInt(int offset, int value) {
+    INT.set(bytes, offset, value);
+  }
+
   public void writeLong(long value) {
     reserve(Long.BYTES);
     LONG.set(bytes, size, value);

@@ -161,6 +161,10 @@ final class BatchEncoder {
     return byteCount;
   }
 
+  List<ColumnBuffer> getBuffers() {
+ return buffers;
+ }
+
   int getRowCount() {
     return rowCount;
   }

@@ -326,6 +326,14 @@ final class TableRewriter {
   }
 
   private DataFile stageRows(BatchEncoder batches, int[] rows) {
+    Optional<DataFile> batch =
+        merge.output() == CompactionPlan.Output.PACKED
+            ? stager.tryStageBatch(schema, batches.getBuffers(), rows)
+            : Optional.empty();
+    return batch.orElseGet(() -> stageParquetFile(batches, rows));
+  }
+
+  private DataFile stageParquetFile(BatchEncoder batches, int[] rows) {
     Stager target =
         merge.output() == CompactionPlan.Output.PACKED ? stager : stager.withoutPacking();
     boolean isRun = SortedRuns.isRun(schema, merge.level());

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A data file, whose footer is read on first use. Thread-safe. */
 public final class FileHandle {
+  private static final int BYTES_PER_BATCH = 800;
+
   private final FileStore store;
   private final DataFile file;
   private final @Nullable CacheSlot<List<Segment>> slot;
@@ -90,8 +92,16 @@ public final class FileHandle {
     if (segments != null) {
       return segments;
     }
-    FileFooter footer = FileFooter.read(store, context, file);
-    segments = footer.createSegments(store, context, tableColumns);
+    long heapBytes;
+    if (file.isBatch()) {
+      byte[] content = store.readSmallFile(context, file.location());
+      segments = List.of(Segment.ofBatch(store, file, content));
+      heapBytes = BYTES_PER_BATCH + content.length;
+    } else {
+      FileFooter footer = FileFooter.read(store, context, file);
+      segments = footer.createSegments(store, context, tableColumns);
+      heapBytes = footer.estimateSegmentBytes(segments.size());
+    }
     if (slot == null) {
       return segments;
     }
@@ -101,7 +111,7 @@ public final class FileHandle {
       if (existing != null) {
         return existing;
       }
-      slot.set(segments, footer.estimateSegmentBytes(segments.size()));
+      slot.set(segments, heapBytes);
       return segments;
     }
   }

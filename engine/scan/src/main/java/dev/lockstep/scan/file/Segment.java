@@ -1,5 +1,6 @@
 package dev.lockstep.scan.file;
 
+import dev.lockstep.parquet.read.BatchReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Equivalence;
@@ -46,14 +47,23 @@ public final class Segment implements BoundsSource {
   private static final Supplier<DecodedColumn> NULL_COLUMN =
       Suppliers.memoize(() -> DecodedColumn.ofNulls(MAX_ROW_COUNT));
 
-  /** What the segments of one file share. */
+  /** What the segments of one file share. A {@code batch} has no {@code columns} and no chunks. */
   @SuppressWarnings("ArrayRecordComponent") // It is searched for each column of each scan.
   record Source(
       FileStore store,
       DataFile file,
       @Nullable ParquetTail blocks,
       int[] columnIds,
-      List<ParquetColumn> columns) {
+      List<ParquetColumn> columns,
+      @Nullable BatchReader batch) {
+    Source(FileStore store, DataFile file, @Nullable ParquetTail blocks, int[] columnIds, List<ParquetColumn> columns) {
+      this(store, file, blocks, columnIds, columns, null);
+    }
+
+    int getScale(int columnIndex) {
+      return batch == null ? columns.get(columnIndex).getScale() : batch.getScale(columnIndex);
+    }
+
     int findColumnIndex(int columnId) {
       // Ids are consecutive until a column is dropped.
       return columnId <= columnIds.length && columnIds[columnId - 1] == columnId
@@ -156,6 +166,16 @@ public final class Segment implements BoundsSource {
               : DecodedColumn.ofVector(rows.getVector(index), rows.rowCount());
     }
     return segment;
+  }
+
+  /** Returns the only segment of a column batch, which holds its verified {@code content}. */
+  static Segment ofBatch(FileStore store, DataFile file, byte[] content) {
+    BatchReader batch = new BatchReader(content, file.columnIds());
+    return new Segment(
+        new Source(store, file, null, Ints.toArray(file.columnIds()), List.of(), batch),
+        new RowGroupInfo(0, 0, batch.getRowCount(), List.of(), file.bounds()::findColumn, null),
+        0,
+        batch.getRowCount());
   }
 
   /**
@@ -328,7 +348,7 @@ public final class Segment implements BoundsSource {
     for (ColumnRef column : columns) {
       int index = source.findColumnIndex(column.id());
       if (index >= 0 && peekColumn(column.id()) == null) {
-        byteCount += rowGroup.chunks.get(index).uncompressedLength();
+        byteCount += source.batch == null ? rowGroup.chunks.get(index).uncompressedLength() : source.file.location().length() / source.columnIds.length;
       }
     }
     return byteCount * rowCount / rowGroup.rowCount;
@@ -336,6 +356,9 @@ public final class Segment implements BoundsSource {
 
   /** Returns what {@link #loadColumn} would read for {@code columns}. */
   public List<FileRange> listRequiredRanges(List<ColumnRef> columns) {
+    if (source.batch != null) {
+ return List.of();
+ }
     Set<FileRange> ranges = new LinkedHashSet<>();
     for (ColumnRef column : columns) {
       int index = source.findColumnIndex(column.id());
@@ -380,7 +403,7 @@ public final class Segment implements BoundsSource {
       return createMissingColumn(column.id());
     }
     context.checkActive();
-    ChunkSource chunk = new ChunkSource(context, source, index, getChunk(index), fetchedChunks);
+    ChunkSource chunk = source.batch != null ? null : new ChunkSource(context, source, index, getChunk(index), fetchedChunks);
     source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
     if (pinnedColumns != null) {
       decoded = decodeColumn(index, column.scale(), chunk);
@@ -406,6 +429,9 @@ public final class Segment implements BoundsSource {
    */
   public VectorDecoder.Result decodeValues(ScanContext context, ColumnRef column, long[] target) {
     int index = source.findColumnIndex(column.id());
+    if (source.batch != null) {
+      return source.batch.decodeRows(index, column.scale(), (int) firstRow, target, rowCount);
+    }
     ChunkLocation chunk = rowGroup.chunks.get(index);
     return new ChunkSource(context, source, index, chunk, fetchedChunks)
         .decodeWith(
@@ -449,7 +475,11 @@ public final class Segment implements BoundsSource {
             index, slot -> slot == null ? new CacheSlot<>(source.store.getMemoryBudget()) : slot));
   }
 
-  private DecodedColumn decodeColumn(int index, int scale, ChunkSource chunk) {
+  private DecodedColumn decodeColumn(int index, int scale, @Nullable ChunkSource chunk) {
+    if (chunk == null) {
+      return DecodedColumn.of(
+          requireNonNull(source.batch).decodeRows(index, scale, (int) firstRow, new long[rowCount], rowCount));
+    }
     return chunk.decodeWith(
         bytes -> {
           long[] buffer = DecodingBuffers.takeBuffer(rowCount);
@@ -473,7 +503,7 @@ public final class Segment implements BoundsSource {
   public List<ColumnRef> listStoredColumns() {
     return IntStream.range(0, source.columnIds.length)
         .mapToObj(
-            index -> new ColumnRef(source.columnIds[index], source.columns.get(index).getScale()))
+            index -> new ColumnRef(source.columnIds[index], source.getScale(index)))
         .toList();
   }
 
