@@ -1,5 +1,6 @@
 package dev.lockstep.scan;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -265,6 +266,36 @@ class RandomScanTest extends ScanTestBase {
           .hasSize(model.size());
       assertThat(readRows(scan.repeatPass(columns))).isEqualTo(allRows);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 1", "5, 2"})
+  void tailScanEqualsTheScanOfTheSameFiles(long seed, int keyColumnCount) {
+    random = new Random(seed);
+    keyCount = keyColumnCount;
+    history.createTable(keyCount, TYPES);
+    List<Object[]> model = new ArrayList<>();
+    int tailScanCount = 0;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      Change compaction = random.nextInt(8) == 0 ? createCompaction(model) : null;
+      history.commit(compaction == null ? createWrite(model) : compaction);
+      Table table = history.getTable();
+      List<FileEntry> files =
+          table.listEntries(Filter.all()).stream().filter(entry -> !entry.isDelete()).toList();
+      for (int start = Math.max(0, files.size() - 12); start < files.size(); start++) {
+        List<FileEntry> inputs = new ArrayList<>(files.subList(start, files.size()));
+        inputs.removeIf(_ -> random.nextInt(20) == 0);
+        Collections.shuffle(inputs, random);
+        BatchSource tail = scanner.tryOpenTail(this, table, history.getColumns(), inputs).orElse(null);
+        if (tail != null) {
+          tailScanCount++;
+          ScanRequest request = ScanRequest.of(table, history.getColumns(), Filter.all());
+          assertThat(HashMultiset.create(readRows(tail)))
+              .isEqualTo(HashMultiset.create(readRows(scanner.openScan(this, request.withEntries(inputs)))));
+        }
+      }
+    }
+    assertThat(tailScanCount).isGreaterThan(STEP_COUNT / 2);
   }
 
   private void commitMaintenance(List<Object[]> model, int commitCount) {

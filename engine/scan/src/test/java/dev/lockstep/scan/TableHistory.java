@@ -121,6 +121,7 @@ final class TableHistory {
             batch.getBounds())
         .toBuilder()
         .setEncoding(FileEncoding.BATCH)
+        .setDecodedBytes(batch.getDecodedBytes())
         .build();
   }
 
@@ -135,7 +136,7 @@ final class TableHistory {
         1,
         columnIds,
         List.of(),
-        encoder.getBounds());
+        encoder.getBounds()).withDecodedBytes(encoder.getDecodedBytes());
   }
 
   DataFile stageVector(DataFile file, RoaringBitmap positions) {

@@ -319,15 +319,17 @@ public final class CompactionScheduler {
     if (fullRound
         || context.scheduler().hasElapsed(state.lastMajorCheckNanos, getListingInterval())) {
       Table.prefetchGroups(snapshot.getReader(), allTables);
-      urgentTables = compactor.selectUrgentTables(tables);
+      List<Table> largeTables = fullRound ? allTables : compactor.selectLargeTables(allTables);
+      List<Table> ownedLargeTables = largeTables.stream().filter(tables::contains).toList();
+      urgentTables = compactor.selectUrgentTables(ownedLargeTables);
       urgentTables.forEach(table -> largeRewrites.requestMajorSteps(table.getName(), agedVersion));
 
       state.lastMajorCheckNanos = startNanos;
-      state.dueLargeFileCount = requestMajorSteps(tables, agedVersion, fullRound);
+      state.dueLargeFileCount = requestMajorSteps(ownedLargeTables, agedVersion, fullRound);
       state.tablesWithLargeCommits =
-          allTables.stream().filter(compactor::hasLargeCommits).map(Table::getName).toList();
+          largeTables.stream().filter(compactor::hasLargeCommits).map(Table::getName).toList();
       state.tablesWithLargeCommits.forEach(largeRewrites::requestSealSteps);
-      tables.forEach(tierSteps::requestTable);
+      ownedLargeTables.forEach(tierSteps::requestTable);
       state.checked = dataset;
     }
     state.updateBacklog(tables);

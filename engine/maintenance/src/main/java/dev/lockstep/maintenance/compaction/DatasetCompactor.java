@@ -439,6 +439,23 @@ public final class DatasetCompactor {
     return file.map(planner::planRewrite);
   }
 
+  /**
+   * Omits the tables that need nothing but minor rounds. It reads each entry outside the file index
+   * once, whereas the planners of the other steps list them a dozen times.
+   */
+  List<Table> selectLargeTables(List<Table> tables) {
+    return tables.stream().filter(this::mayBeLarge).toList();
+  }
+
+  private boolean mayBeLarge(Table table) {
+    try {
+      return !SmallTables.isSmall(table, weights);
+    } catch (RuntimeException e) {
+      // The planners report the failure.
+      return true;
+    }
+  }
+
   /** Returns those of {@code tables} whose large deletes are about to be throttled. */
   List<Table> selectUrgentTables(List<Table> tables) {
     List<Table> urgentTables = new ArrayList<>();

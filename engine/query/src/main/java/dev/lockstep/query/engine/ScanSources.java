@@ -240,6 +240,11 @@ final class ScanSources {
         .openScan(request, allowed -> scanner.openInternalScan(context, allowed));
   }
 
+  Optional<BatchSource> tryOpenTail(Table table, List<Column> columns, List<FileEntry> entries) {
+    var _ = resolver.authorizeUnrestricted(table);
+    return scanner.tryOpenTail(context, table, columns, entries);
+  }
+
   Scan openUntouchedGroups(Table table, TableSchema schema, DataFile partial, Filter touched) {
     return scanner.openUntouchedGroups(context, table, schema, partial, touched);
   }

@@ -96,7 +96,10 @@ final class Session implements InternalSession {
   @Override
   public BatchSource openLiveRows(
       Table table, List<Column> columns, Collection<FileEntry> entries, Filter filter) {
-    return sources.openScan(createRequest(table, columns, entries).withAddedFilter(filter));
+    Optional<BatchSource> tail =
+        filter.isAll() ? sources.tryOpenTail(table, columns, List.copyOf(entries)) : Optional.empty();
+    return tail.orElseGet(
+        () -> sources.openScan(createRequest(table, columns, entries).withAddedFilter(filter)));
   }
 
   private static ScanRequest createRequest(

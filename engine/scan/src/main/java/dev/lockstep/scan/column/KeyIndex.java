@@ -100,6 +100,15 @@ public final class KeyIndex {
   }
 
   /** Includes the columns, which the index keeps in memory. */
+  /** Adds each row whose key a later row has too. */
+  public void addDuplicatedRows(RowSet.Builder rows) {
+    for (int row : nextRows) {
+      if (row != NO_ROW) {
+        rows.addRow(row);
+      }
+    }
+  }
+
   public long getByteCount() {
     return keys.getByteCount() + (long) Integer.BYTES * (firstRows.length + nextRows.length);
   }

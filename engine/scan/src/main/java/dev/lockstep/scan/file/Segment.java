@@ -152,19 +152,27 @@ public final class Segment implements BoundsSource {
    * Returns a segment that holds {@code rows} as the columns of {@code file}, and never decodes.
    */
   static Segment ofRows(FileStore store, DataFile file, Batch rows) {
-    Segment segment =
-        new Segment(
-                new Source(store, file, null, Ints.toArray(file.columnIds()), List.of()),
-                new RowGroupInfo(0, 0, rows.rowCount(), List.of(), _ -> null, null),
-                0,
-                rows.rowCount())
-            .createPinnedView(Map.of());
+    List<DecodedColumn> columns = new ArrayList<>();
     for (int index = 0; index < file.columnIds().size(); index++) {
-      requireNonNull(segment.pinnedColumns)[index] =
+      columns.add(
           rows.rowCount() == 0
               ? DecodedColumn.ofNulls(1)
-              : DecodedColumn.ofVector(rows.getVector(index), rows.rowCount());
+              : DecodedColumn.ofVector(rows.getVector(index), rows.rowCount()));
     }
+    return ofColumns(store, file, file.columnIds(), columns, rows.rowCount());
+  }
+
+  /** Returns a segment that holds {@code columns}, has no bounds, and never reads {@code file}. */
+  public static Segment ofColumns(
+      FileStore store, DataFile file, List<Integer> columnIds, List<DecodedColumn> columns, int rowCount) {
+    Segment segment =
+        new Segment(
+                new Source(store, file, null, Ints.toArray(columnIds), List.of()),
+                new RowGroupInfo(0, 0, rowCount, List.of(), _ -> null, null),
+                0,
+                rowCount)
+            .createPinnedView(Map.of());
+    columns.toArray(requireNonNull(segment.pinnedColumns));
     return segment;
   }
 

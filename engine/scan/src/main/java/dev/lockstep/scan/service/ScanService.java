@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.scan.table.TailScan;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -214,6 +215,11 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
       scan.setCloseListener(() -> view.evictIndexAndFiles(entries));
     }
     return scan;
+  }
+
+  /** See {@link TailScan#tryOpen}. */
+  public Optional<BatchSource> tryOpenTail(ScanContext context, Table table, List<Column> columns, List<FileEntry> entries) {
+    return TailScan.tryOpen(context, store, table, columns, entries);
   }
 
   /**
