@@ -1,13 +1,9 @@
 package dev.lockstep.staging;
 
-import dev.lockstep.format.filter.Bounds;
-import dev.lockstep.format.table.DataFileBuilder;
-import dev.lockstep.format.table.FileEncoding;
-import dev.lockstep.parquet.write.BatchWriter;
-import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
@@ -19,13 +15,17 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.shard.WriteLayout;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.DataFileBuilder;
+import dev.lockstep.format.table.FileEncoding;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Resolution;
 import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.write.BatchWriter;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnGroups;
 import dev.lockstep.parquet.write.ColumnPipeline;
@@ -194,14 +194,17 @@ public final class Stager {
       TableSchema schema,
       RowSource source,
       Supplier<Optional<Integer>> lookupColumnId,
-      WriteLayout layout, FileEncoding smallFileEncoding) {
+      WriteLayout layout,
+      FileEncoding smallFileEncoding) {
     StagingOrder order = new StagingOrder(schema, lookupColumnId);
     WriteDivider divider = new WriteDivider(order, layout);
     try {
       Optional<ColumnBatch> batch = source.readBatch(schema);
       if (batch.isPresent()) {
         List<ColumnBuffer> buffers = batch.get().finishBuffers();
-        return buffers.getFirst().getRowCount() == 0 ? List.of() : stageSlices(divider, buffers, smallFileEncoding);
+        return buffers.getFirst().getRowCount() == 0
+            ? List.of()
+            : stageSlices(divider, buffers, smallFileEncoding);
       }
       try (ColumnReader reader = source.openColumnReader(schema).orElse(null)) {
         if (reader != null && schema.hasPrimaryKey()) {
@@ -241,9 +244,10 @@ public final class Stager {
     }
   }
 
-  private List<StagedFile> stageSlices(WriteDivider divider, List<ColumnBuffer> buffers, FileEncoding smallFileEncoding) {
+  private List<StagedFile> stageSlices(
+      WriteDivider divider, List<ColumnBuffer> buffers, FileEncoding smallFileEncoding) {
     int rowCount = buffers.getFirst().getRowCount();
- boolean isBatch = smallFileEncoding == FileEncoding.BATCH && BatchWriter.canEncode(buffers);
+    boolean isBatch = smallFileEncoding == FileEncoding.BATCH && BatchWriter.canEncode(buffers);
     return divider
         .divideRows(buffers)
         .map(slice -> stageBuffers(divider.order(), slice, rowCount, isBatch))
@@ -276,12 +280,14 @@ public final class Stager {
     Consumer<ParquetEncoder> writer =
         rows == null
             ? encoder -> encoder.writeColumns(buffers)
-            : encoder -> encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
+            : encoder ->
+                encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
     Optional<DataFile> batch =
         isBatch
             ? tryStageBatch(schema, rows == null ? buffers : selectRows(buffers, rows.getRows()))
             : Optional.empty();
-    DataFile file = batch.orElseGet(() -> stageFile(schema, writeRowCount, /* isFinal= */ false, writer));
+    DataFile file =
+        batch.orElseGet(() -> stageFile(schema, writeRowCount, /* isFinal= */ false, writer));
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
@@ -292,10 +298,11 @@ public final class Stager {
   }
 
   /**
-   * Stages the {@code rows} of {@code buffers}, whose primary keys must be unique, as a column batch.
-   * Returns empty if they are too large for one, or the pack is full.
+   * Stages the {@code rows} of {@code buffers}, whose primary keys must be unique, as a column
+   * batch. Returns empty if they are too large for one, or the pack is full.
    */
-  public Optional<DataFile> tryStageBatch(TableSchema schema, List<ColumnBuffer> buffers, int[] rows) {
+  public Optional<DataFile> tryStageBatch(
+      TableSchema schema, List<ColumnBuffer> buffers, int[] rows) {
     return BatchWriter.canEncode(buffers)
         ? tryStageBatch(schema, selectRows(buffers, rows))
         : Optional.empty();
@@ -455,18 +462,18 @@ public final class Stager {
       TableSchema schema, ParquetEncoder encoder, FileLocation location) {
     DataFile file =
         describeFile(schema, location, encoder.getRowCount(), encoder.getBounds())
-                .setDecodedBytes(encoder.getDecodedBytes())
-                .setNullCount(encoder.getNullCount())
-                .setPageIndexBytes(encoder.getPageIndexBytes())
-                .setKeyIndex(encoder.findKeyIndex().orElse(null))
-                .build();
+            .setDecodedBytes(encoder.getDecodedBytes())
+            .setNullCount(encoder.getNullCount())
+            .setPageIndexBytes(encoder.getPageIndexBytes())
+            .setKeyIndex(encoder.findKeyIndex().orElse(null))
+            .build();
     return WideBounds.omitRareBounds(schema, file);
   }
 
-  private static DataFileBuilder describeFile(TableSchema schema, FileLocation location, long rowCount, Bounds bounds) {
+  private static DataFileBuilder describeFile(
+      TableSchema schema, FileLocation location, long rowCount, Bounds bounds) {
     return new DataFile(location, rowCount, schema.id(), schema.getColumnIds(), List.of(), bounds)
-        .toBuilder()
-        .setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
+        .toBuilder().setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
   }
 
   /**

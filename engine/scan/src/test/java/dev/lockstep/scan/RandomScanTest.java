@@ -1,6 +1,5 @@
 package dev.lockstep.scan;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -27,6 +26,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -286,12 +286,15 @@ class RandomScanTest extends ScanTestBase {
         List<FileEntry> inputs = new ArrayList<>(files.subList(start, files.size()));
         inputs.removeIf(_ -> random.nextInt(20) == 0);
         Collections.shuffle(inputs, random);
-        BatchSource tail = scanner.tryOpenTail(this, table, history.getColumns(), inputs).orElse(null);
+        BatchSource tail =
+            scanner.tryOpenTail(this, table, history.getColumns(), inputs).orElse(null);
         if (tail != null) {
           tailScanCount++;
           ScanRequest request = ScanRequest.of(table, history.getColumns(), Filter.all());
           assertThat(HashMultiset.create(readRows(tail)))
-              .isEqualTo(HashMultiset.create(readRows(scanner.openScan(this, request.withEntries(inputs)))));
+              .isEqualTo(
+                  HashMultiset.create(
+                      readRows(scanner.openScan(this, request.withEntries(inputs)))));
         }
       }
     }

@@ -1,8 +1,5 @@
 package dev.lockstep.scan;
 
-import dev.lockstep.format.table.FileEncoding;
-import dev.lockstep.parquet.write.ColumnBuffer;
-import dev.lockstep.parquet.write.BatchWriter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -26,10 +23,13 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEncoding;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.parquet.metadata.ParquetFooter;
+import dev.lockstep.parquet.write.BatchWriter;
+import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ParquetEncoder;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -95,10 +95,14 @@ final class TableHistory {
   EntryContent stageRows(List<Object[]> rows, int rowGroupSize) {
     // About half of the small writes of every test are batches.
     boolean isBatch =
-        packsSmallFiles && rows.size() <= Math.min(rowGroupSize, minPaddedRowCount - 1) && rows.size() % 2 == 1;
+        packsSmallFiles
+            && rows.size() <= Math.min(rowGroupSize, minPaddedRowCount - 1)
+            && rows.size() % 2 == 1;
     List<ColumnBuffer> buffers = isBatch ? createBuffers(rows) : List.of();
     return new EntryContent.Rows(
-        isBatch && BatchWriter.canEncode(buffers) ? stageBatch(buffers) : stageFile(getColumns(), rows, rowGroupSize));
+        isBatch && BatchWriter.canEncode(buffers)
+            ? stageBatch(buffers)
+            : stageFile(getColumns(), rows, rowGroupSize));
   }
 
   private List<ColumnBuffer> createBuffers(List<Object[]> rows) {
@@ -120,9 +124,9 @@ final class TableHistory {
             List.of(),
             batch.getBounds())
         .toBuilder()
-        .setEncoding(FileEncoding.BATCH)
-        .setDecodedBytes(batch.getDecodedBytes())
-        .build();
+            .setEncoding(FileEncoding.BATCH)
+            .setDecodedBytes(batch.getDecodedBytes())
+            .build();
   }
 
   DataFile stageFile(List<Column> columns, List<Object[]> rows, int rowGroupSize) {
@@ -131,12 +135,13 @@ final class TableHistory {
     List<Integer> columnIds = columns.stream().map(Column::id).toList();
     byte[] content = encoder.finish();
     return new DataFile(
-        storeContent(rows.size() >= minPaddedRowCount ? padFile(content) : content),
-        rows.size(),
-        1,
-        columnIds,
-        List.of(),
-        encoder.getBounds()).withDecodedBytes(encoder.getDecodedBytes());
+            storeContent(rows.size() >= minPaddedRowCount ? padFile(content) : content),
+            rows.size(),
+            1,
+            columnIds,
+            List.of(),
+            encoder.getBounds())
+        .withDecodedBytes(encoder.getDecodedBytes());
   }
 
   DataFile stageVector(DataFile file, RoaringBitmap positions) {

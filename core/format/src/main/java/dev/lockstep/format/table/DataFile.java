@@ -76,7 +76,8 @@ public record DataFile(
     partials = List.copyOf(partials);
     checkArgument(
         encoding == FileEncoding.PARQUET || location.isPacked(),
-        "the batch at location=%s is not in a pack", location);
+        "the batch at location=%s is not in a pack",
+        location);
     checkArgument(rowCount >= 0, "rowCount=%s is negative", rowCount);
     checkArgument(
         deletionVector == null || deletionVector.rowCount() < rowCount,
@@ -118,7 +119,7 @@ public record DataFile(
         /* omitsBounds= */ false,
         /* pageIndexBytes= */ 0,
         /* keyIndex= */ null,
- FileEncoding.PARQUET);
+        FileEncoding.PARQUET);
   }
 
   public DataFileBuilder toBuilder() {
@@ -335,6 +336,6 @@ public record DataFile(
         proto.getOmitsBounds(),
         proto.getPageIndexBytes(),
         proto.hasKeyIndex() ? StoredKeyIndex.fromProto(proto.getKeyIndex()) : null,
- proto.getIsBatch() ? FileEncoding.BATCH : FileEncoding.PARQUET);
+        proto.getIsBatch() ? FileEncoding.BATCH : FileEncoding.PARQUET);
   }
 }

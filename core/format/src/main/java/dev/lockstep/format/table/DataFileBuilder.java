@@ -140,6 +140,7 @@ public final class DataFileBuilder {
         nullCount,
         omitsBounds,
         pageIndexBytes,
-        keyIndex, encoding);
+        keyIndex,
+        encoding);
   }
 }

@@ -55,7 +55,7 @@ public enum BatchType {
 
   /** Returns null if only Parquet can store {@code column}. */
   public static @Nullable BatchType findType(Column column) {
-    BatchType type = BY_KIND.get(column.type().kind());
+    BatchType type = column.isNested() ? null : BY_KIND.get(column.type().kind());
     return type == SHORT_DECIMAL && ParquetTypes.isBinary(column) ? LONG_DECIMAL : type;
   }
 

@@ -147,7 +147,9 @@ public final class FileStore {
   /** Returns the verified content of a file without a tail. It may block. */
   byte[] readSmallFile(ScanContext context, FileLocation location) {
     byte[] content = smallFiles.copyFile(location);
-    return content != null ? content : readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
+    return content != null
+        ? content
+        : readRanges(context, List.of(FileRange.ofFooter(location))).getFirst();
   }
 
   /** Returns the footer of a small file, or null if the file is not in memory. */

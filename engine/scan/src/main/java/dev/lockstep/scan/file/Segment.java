@@ -1,6 +1,5 @@
 package dev.lockstep.scan.file;
 
-import dev.lockstep.parquet.read.BatchReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Equivalence;
@@ -12,6 +11,7 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.ImportIds;
 import dev.lockstep.parquet.metadata.ChunkLocation;
 import dev.lockstep.parquet.metadata.ParquetColumn;
+import dev.lockstep.parquet.read.BatchReader;
 import dev.lockstep.parquet.read.VectorDecoder;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters.Counter;
@@ -56,7 +56,12 @@ public final class Segment implements BoundsSource {
       int[] columnIds,
       List<ParquetColumn> columns,
       @Nullable BatchReader batch) {
-    Source(FileStore store, DataFile file, @Nullable ParquetTail blocks, int[] columnIds, List<ParquetColumn> columns) {
+    Source(
+        FileStore store,
+        DataFile file,
+        @Nullable ParquetTail blocks,
+        int[] columnIds,
+        List<ParquetColumn> columns) {
       this(store, file, blocks, columnIds, columns, null);
     }
 
@@ -164,7 +169,11 @@ public final class Segment implements BoundsSource {
 
   /** Returns a segment that holds {@code columns}, has no bounds, and never reads {@code file}. */
   public static Segment ofColumns(
-      FileStore store, DataFile file, List<Integer> columnIds, List<DecodedColumn> columns, int rowCount) {
+      FileStore store,
+      DataFile file,
+      List<Integer> columnIds,
+      List<DecodedColumn> columns,
+      int rowCount) {
     Segment segment =
         new Segment(
                 new Source(store, file, null, Ints.toArray(columnIds), List.of()),
@@ -356,7 +365,10 @@ public final class Segment implements BoundsSource {
     for (ColumnRef column : columns) {
       int index = source.findColumnIndex(column.id());
       if (index >= 0 && peekColumn(column.id()) == null) {
-        byteCount += source.batch == null ? rowGroup.chunks.get(index).uncompressedLength() : source.file.location().length() / source.columnIds.length;
+        byteCount +=
+            source.batch == null
+                ? rowGroup.chunks.get(index).uncompressedLength()
+                : source.file.location().length() / source.columnIds.length;
       }
     }
     return byteCount * rowCount / rowGroup.rowCount;
@@ -365,8 +377,8 @@ public final class Segment implements BoundsSource {
   /** Returns what {@link #loadColumn} would read for {@code columns}. */
   public List<FileRange> listRequiredRanges(List<ColumnRef> columns) {
     if (source.batch != null) {
- return List.of();
- }
+      return List.of();
+    }
     Set<FileRange> ranges = new LinkedHashSet<>();
     for (ColumnRef column : columns) {
       int index = source.findColumnIndex(column.id());
@@ -411,7 +423,10 @@ public final class Segment implements BoundsSource {
       return createMissingColumn(column.id());
     }
     context.checkActive();
-    ChunkSource chunk = source.batch != null ? null : new ChunkSource(context, source, index, getChunk(index), fetchedChunks);
+    ChunkSource chunk =
+        source.batch != null
+            ? null
+            : new ChunkSource(context, source, index, getChunk(index), fetchedChunks);
     source.store.addCount(context, Counter.DECODED_VALUES, rowCount);
     if (pinnedColumns != null) {
       decoded = decodeColumn(index, column.scale(), chunk);
@@ -486,7 +501,8 @@ public final class Segment implements BoundsSource {
   private DecodedColumn decodeColumn(int index, int scale, @Nullable ChunkSource chunk) {
     if (chunk == null) {
       return DecodedColumn.of(
-          requireNonNull(source.batch).decodeRows(index, scale, (int) firstRow, new long[rowCount], rowCount));
+          requireNonNull(source.batch)
+              .decodeRows(index, scale, (int) firstRow, new long[rowCount], rowCount));
     }
     return chunk.decodeWith(
         bytes -> {
@@ -510,8 +526,7 @@ public final class Segment implements BoundsSource {
   /** Returns the columns of the file, with their stored scales. */
   public List<ColumnRef> listStoredColumns() {
     return IntStream.range(0, source.columnIds.length)
-        .mapToObj(
-            index -> new ColumnRef(source.columnIds[index], source.getScale(index)))
+        .mapToObj(index -> new ColumnRef(source.columnIds[index], source.getScale(index)))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.scan.table.TailScan;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -41,6 +40,7 @@ import dev.lockstep.scan.table.IndexCache;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.RawFileReader;
 import dev.lockstep.scan.table.TableView;
+import dev.lockstep.scan.table.TailScan;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
@@ -218,7 +218,8 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   }
 
   /** See {@link TailScan#tryOpen}. */
-  public Optional<BatchSource> tryOpenTail(ScanContext context, Table table, List<Column> columns, List<FileEntry> entries) {
+  public Optional<BatchSource> tryOpenTail(
+      ScanContext context, Table table, List<Column> columns, List<FileEntry> entries) {
     return TailScan.tryOpen(context, store, table, columns, entries);
   }
 

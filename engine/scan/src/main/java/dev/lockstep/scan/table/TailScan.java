@@ -73,7 +73,9 @@ public final class TailScan implements BatchSource {
       List<Column> columns,
       List<FileEntry> entries) {
     TableSchema schema = table.getSchema();
-    if (schema.hasLatestBy() || !columns.equals(schema.columns()) || !areSmallFiles(entries, columns.size())) {
+    if (schema.hasLatestBy()
+        || !columns.equals(schema.columns())
+        || !areSmallFiles(entries, columns.size())) {
       return Optional.empty();
     }
     List<FileEntry> inputs = new ArrayList<>(entries);
@@ -98,14 +100,17 @@ public final class TailScan implements BatchSource {
     }
     List<DecodedColumn> decoded = new ArrayList<>(columns.size());
     for (Column column : columns) {
-      DecodedColumn values = JoinedColumn.decodeColumn(context, segments, ColumnRef.of(column), rowCount);
+      DecodedColumn values =
+          JoinedColumn.decodeColumn(context, segments, ColumnRef.of(column), rowCount);
       if (values == null) {
         return Optional.empty();
       }
       decoded.add(values);
     }
     store.addCount(context, ScanCounters.Counter.DECODED_VALUES, (long) rowCount * columns.size());
-    Segment rows = Segment.ofColumns(store, getFile(inputs.getLast()), schema.getColumnIds(), decoded, rowCount);
+    Segment rows =
+        Segment.ofColumns(
+            store, getFile(inputs.getLast()), schema.getColumnIds(), decoded, rowCount);
     RowSet.Builder deleted = new RowSet.Builder(RowSet.EMPTY, rowCount);
     if (schema.hasPrimaryKey()) {
       addReplacedRows(context, rows, schema, deleted);
@@ -138,7 +143,8 @@ public final class TailScan implements BatchSource {
           || file.findImportUri().isPresent()) {
         return false;
       }
-      decodedBytes += Math.max(file.decodedBytes(), file.rowCount() * columnCount * DataFile.BYTES_PER_VALUE);
+      decodedBytes +=
+          Math.max(file.decodedBytes(), file.rowCount() * columnCount * DataFile.BYTES_PER_VALUE);
     }
     return entries.size() >= MIN_FILE_COUNT && decodedBytes <= MAX_DECODED_BYTES;
   }
@@ -147,7 +153,8 @@ public final class TailScan implements BatchSource {
    * Returns the changes other than {@code inputs} that can remove their rows, oldest first, or null
    * unless all are predicates on the current columns.
    */
-  private static @Nullable List<FileEntry> listPredicateDeletes(Table table, List<FileEntry> inputs) {
+  private static @Nullable List<FileEntry> listPredicateDeletes(
+      Table table, List<FileEntry> inputs) {
     TableSchema schema = table.getSchema();
     if (schema.hasPrimaryKey() && countIndexedEntries(table) > MAX_KEYED_ENTRY_COUNT) {
       return null;

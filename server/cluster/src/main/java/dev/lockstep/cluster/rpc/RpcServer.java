@@ -1,6 +1,7 @@
 package dev.lockstep.cluster.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.lockstep.cluster.rpc.Frame.Kind;
 import dev.lockstep.common.ErrorCode;
@@ -146,6 +147,52 @@ public final class RpcServer implements AutoCloseable {
         });
   }
 
+  /**
+   * Registers {@code handler} to start on the event loop, so it must not block. Any thread may
+   * complete its future. The caller receives its LockstepException.
+   */
+  public <Q, R> void registerAsyncMethod(
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    registerStarter(
+        method,
+        (request, connection) -> {
+          permits.acquireUninterruptibly();
+          var _ =
+              CompletableFuture.completedFuture(request.payload())
+                  .thenCompose(
+                      payload -> handler.apply(method.getRequestCodec().decoder().apply(payload)))
+                  .thenAccept(
+                      response ->
+                          connection.sendResponse(
+                              new Frame(
+                                  Kind.LAST_RESPONSE,
+                                  request.callId(),
+                                  0,
+                                  method.getResponseCodec().encoder().apply(response))))
+                  .whenComplete(
+                      (_, failure) -> {
+                        permits.release();
+                        if (failure != null) {
+                          sendFailure(
+                              method,
+                              request,
+                              connection,
+                              requireNonNullElse(failure.getCause(), failure));
+                        }
+                      });
+        });
+  }
+
+  private static void sendFailure(
+      RpcMethod<?, ?> method, Frame request, ServerConnection connection, Throwable failure) {
+    if (failure instanceof LockstepException error) {
+      connection.sendResponse(Frame.encodeError(request.callId(), error));
+    } else {
+      LOG.error("RPC failed: method={}", method.getName(), failure);
+      connection.sendResponse(new Frame(Kind.FAILURE, request.callId()));
+    }
+  }
+
   /** Registers a method whose calls wait in {@code queue} before they are decoded. */
   public <Q, R> void registerMethod(
       RpcMethod<Q, R> method, CallQueue queue, Function<Q, R> handler) {
@@ -256,12 +303,9 @@ public final class RpcServer implements AutoCloseable {
         () -> {
           try {
             handler.run();
-          } catch (LockstepException e) {
-            connection.sendResponse(Frame.encodeError(request.callId(), e));
           } catch (RuntimeException | Error e) {
             // A stream has no deadline, so even an Error must end the call.
-            LOG.error("RPC failed: method={}", method.getName(), e);
-            connection.sendResponse(new Frame(Kind.FAILURE, request.callId()));
+            sendFailure(method, request, connection, e);
           } finally {
             permits.release();
           }
