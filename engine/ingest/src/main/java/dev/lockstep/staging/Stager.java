@@ -15,15 +15,12 @@ import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.data.ParquetTail;
 import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.shard.WriteLayout;
 import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.DataFileBuilder;
 import dev.lockstep.format.table.FileEncoding;
 import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.format.table.Resolution;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.write.BatchWriter;
 import dev.lockstep.parquet.write.ColumnBuffer;
@@ -287,7 +284,9 @@ public final class Stager {
             ? tryStageBatch(schema, rows == null ? buffers : selectRows(buffers, rows.getRows()))
             : Optional.empty();
     DataFile file =
-        batch.orElseGet(() -> stageFile(schema, writeRowCount, /* isFinal= */ false, writer));
+        batch.isPresent()
+            ? batch.get()
+            : stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);
@@ -311,14 +310,7 @@ public final class Stager {
   private Optional<DataFile> tryStageBatch(TableSchema schema, List<ColumnBuffer> buffers) {
     BatchWriter batch = new BatchWriter(buffers);
     return tryPackFile(batch.toByteArray())
-        .map(
-            location ->
-                describeFile(schema, location, buffers.getFirst().getRowCount(), batch.getBounds())
-                    .setEncoding(FileEncoding.BATCH)
-                    .setDecodedBytes(batch.getDecodedBytes())
-                    .setNullCount(batch.getNullCount())
-                    .build())
-        .map(file -> WideBounds.omitRareBounds(schema, file));
+        .map(location -> FileDescriptions.describeBatch(schema, batch, location));
   }
 
   private List<StagedFile> stageColumns(TableSchema schema, ColumnPipeline rowGroups)
@@ -333,7 +325,9 @@ public final class Stager {
         LocalFile file =
             writeScratchFile(
                 encoder, () -> rowGroups.writeRowGroup(encoder), rowGroups::hasRowGroup);
-        uploads.add(uploader.submit(() -> describeFile(schema, encoder, moveFile(file))));
+        uploads.add(
+            uploader.submit(
+                () -> FileDescriptions.describeParquetFile(schema, encoder, moveFile(file))));
       }
     }
     return uploads.stream()
@@ -417,7 +411,8 @@ public final class Stager {
               encoder,
               () -> encoder.writeRowGroup(rowGroups.takeRowGroup()),
               rowGroups::hasRowGroup);
-      return new StagedFile(describeFile(schema, encoder, moveFile(file)), Optional.empty());
+      return new StagedFile(
+          FileDescriptions.describeParquetFile(schema, encoder, moveFile(file)), Optional.empty());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to scratchDirectory=" + scratchDirectory, e);
     }
@@ -441,7 +436,7 @@ public final class Stager {
       writer.accept(encoder);
       Optional<FileLocation> location = tryPackFile(encoder.finish());
       if (location.isPresent()) {
-        return describeFile(schema, encoder, location.get());
+        return FileDescriptions.describeParquetFile(schema, encoder, location.get());
       }
     }
     ParquetEncoder encoder =
@@ -455,25 +450,7 @@ public final class Stager {
   }
 
   private DataFile finishFile(TableSchema schema, ParquetEncoder encoder) {
-    return describeFile(schema, encoder, addFile(encoder.finish()));
-  }
-
-  private static DataFile describeFile(
-      TableSchema schema, ParquetEncoder encoder, FileLocation location) {
-    DataFile file =
-        describeFile(schema, location, encoder.getRowCount(), encoder.getBounds())
-            .setDecodedBytes(encoder.getDecodedBytes())
-            .setNullCount(encoder.getNullCount())
-            .setPageIndexBytes(encoder.getPageIndexBytes())
-            .setKeyIndex(encoder.findKeyIndex().orElse(null))
-            .build();
-    return WideBounds.omitRareBounds(schema, file);
-  }
-
-  private static DataFileBuilder describeFile(
-      TableSchema schema, FileLocation location, long rowCount, Bounds bounds) {
-    return new DataFile(location, rowCount, schema.id(), schema.getColumnIds(), List.of(), bounds)
-        .toBuilder().setResolution(schema.hasLatestBy() ? Resolution.WITHIN_FILE : Resolution.NONE);
+    return FileDescriptions.describeParquetFile(schema, encoder, addFile(encoder.finish()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.lockstep.transaction;
 
-import dev.lockstep.format.table.FileEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -13,6 +12,7 @@ import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.FileEncoding;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Resolution;
 import dev.lockstep.input.InputOptions;
@@ -154,7 +154,8 @@ final class RowLoader {
                   table.schema(),
                   source,
                   () -> dependencies.lookupKeys().findColumnId(table),
-                  dependencies.config().writeLayouts().apply(table.name().dataset()), FileEncoding.BATCH));
+                  dependencies.config().writeLayouts().apply(table.name().dataset()),
+                  FileEncoding.BATCH));
     } catch (InvalidInputException e) {
       throw e.withPosition("table " + table.name());
     }

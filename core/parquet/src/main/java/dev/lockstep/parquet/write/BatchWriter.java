@@ -30,6 +30,7 @@ public final class BatchWriter {
   private static final int MIN_VALUES_PER_ENTRY = 4;
 
   private final ByteSink output;
+  private final int rowCount;
   private final ImmutableSortedMap.Builder<Integer, ColumnBounds> bounds =
       ImmutableSortedMap.naturalOrder();
   private long decodedBytes;
@@ -37,7 +38,7 @@ public final class BatchWriter {
 
   /** Encodes {@code buffers}, which must pass {@link #canEncode}. */
   public BatchWriter(List<ColumnBuffer> buffers) {
-    int rowCount = buffers.getFirst().getRowCount();
+    rowCount = buffers.getFirst().getRowCount();
     output = new ByteSink(buffers.size() * (TYPICAL_CHUNK_HEADER_BYTES + Integer.BYTES * rowCount));
     output.writeVarint(rowCount);
     output.writeVarint(buffers.size());
@@ -150,6 +151,10 @@ public final class BatchWriter {
   /** Returns the bounds that {@link ParquetEncoder} computes for the same rows. */
   public Bounds getBounds() {
     return new Bounds(bounds.buildOrThrow());
+  }
+
+  public int getRowCount() {
+    return rowCount;
   }
 
   public long getDecodedBytes() {

@@ -162,8 +162,8 @@ final class BatchEncoder {
   }
 
   List<ColumnBuffer> getBuffers() {
- return buffers;
- }
+    return buffers;
+  }
 
   int getRowCount() {
     return rowCount;

@@ -25,13 +25,19 @@ final class SmallTables {
       return false;
     }
     EntrySummary index =
-        TableManifest.FILE_INDEX.findSummary(table.getReader(), table.getManifest().index()).orElse(null);
+        TableManifest.FILE_INDEX
+            .findSummary(table.getReader(), table.getManifest().index())
+            .orElse(null);
     long weight = 0;
     if (index != null) {
-      if (index.deleteCount() > 0 || index.layout().mayHaveImports() || !index.layout().levelBytes().isEmpty()) {
+      if (index.deleteCount() > 0
+          || index.layout().mayHaveImports()
+          || !index.layout().levelBytes().isEmpty()) {
         return false;
       }
-      weight = Math.max(index.byteCount(), index.rowCount() * schema.columns().size() * WEIGHT_PER_VALUE);
+      weight =
+          Math.max(
+              index.byteCount(), index.rowCount() * schema.columns().size() * WEIGHT_PER_VALUE);
     }
     for (FileEntry entry : table.readUnindexedEntries()) {
       boolean isSmall =

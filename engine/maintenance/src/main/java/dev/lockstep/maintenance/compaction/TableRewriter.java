@@ -330,7 +330,7 @@ final class TableRewriter {
         merge.output() == CompactionPlan.Output.PACKED
             ? stager.tryStageBatch(schema, batches.getBuffers(), rows)
             : Optional.empty();
-    return batch.orElseGet(() -> stageParquetFile(batches, rows));
+    return batch.isPresent() ? batch.get() : stageParquetFile(batches, rows);
   }
 
   private DataFile stageParquetFile(BatchEncoder batches, int[] rows) {

@@ -97,9 +97,12 @@ final class Session implements InternalSession {
   public BatchSource openLiveRows(
       Table table, List<Column> columns, Collection<FileEntry> entries, Filter filter) {
     Optional<BatchSource> tail =
-        filter.isAll() ? sources.tryOpenTail(table, columns, List.copyOf(entries)) : Optional.empty();
-    return tail.orElseGet(
-        () -> sources.openScan(createRequest(table, columns, entries).withAddedFilter(filter)));
+        filter.isAll()
+            ? sources.tryOpenTail(table, columns, List.copyOf(entries))
+            : Optional.empty();
+    return tail.isPresent()
+        ? tail.get()
+        : sources.openScan(createRequest(table, columns, entries).withAddedFilter(filter));
   }
 
   private static ScanRequest createRequest(

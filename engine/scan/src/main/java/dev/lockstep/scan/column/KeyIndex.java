@@ -99,7 +99,6 @@ public final class KeyIndex {
     }
   }
 
-  /** Includes the columns, which the index keeps in memory. */
   /** Adds each row whose key a later row has too. */
   public void addDuplicatedRows(RowSet.Builder rows) {
     for (int row : nextRows) {
@@ -109,6 +108,7 @@ public final class KeyIndex {
     }
   }
 
+  /** Includes the columns, which the index keeps in memory. */
   public long getByteCount() {
     return keys.getByteCount() + (long) Integer.BYTES * (firstRows.length + nextRows.length);
   }

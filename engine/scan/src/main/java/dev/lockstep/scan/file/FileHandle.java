@@ -96,7 +96,7 @@ public final class FileHandle {
     if (file.isBatch()) {
       byte[] content = store.readSmallFile(context, file.location());
       segments = List.of(Segment.ofBatch(store, file, content));
-      heapBytes = BYTES_PER_BATCH + content.length;
+      heapBytes = (long) BYTES_PER_BATCH + content.length;
     } else {
       FileFooter footer = FileFooter.read(store, context, file);
       segments = footer.createSegments(store, context, tableColumns);

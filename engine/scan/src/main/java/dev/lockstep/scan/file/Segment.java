@@ -181,7 +181,9 @@ public final class Segment implements BoundsSource {
                 0,
                 rowCount)
             .createPinnedView(Map.of());
-    columns.toArray(requireNonNull(segment.pinnedColumns));
+    for (int index = 0; index < columns.size(); index++) {
+      requireNonNull(segment.pinnedColumns)[index] = columns.get(index);
+    }
     return segment;
   }
 
