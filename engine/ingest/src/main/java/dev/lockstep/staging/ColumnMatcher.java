@@ -31,7 +31,15 @@ public final class ColumnMatcher {
   /** Filled on demand, because most inputs have the names of the schema in its order. */
   private final Map<String, Integer> indexesByName = new HashMap<>();
 
+  private final boolean skipsUnknown;
+
   public ColumnMatcher(TableSchema schema) {
+    this(schema, /* skipsUnknown= */ false);
+  }
+
+  /** {@code skipsUnknown} applies to the methods that take no such argument. */
+  public ColumnMatcher(TableSchema schema, boolean skipsUnknown) {
+    this.skipsUnknown = skipsUnknown;
     this.schema = schema;
   }
 
@@ -66,7 +74,7 @@ public final class ColumnMatcher {
    * @throws InvalidInputException if a name is unknown or repeated
    */
   public int[] matchColumns(List<String> names) {
-    return matchColumns(names, /* ignoresUnknown= */ false);
+    return matchColumns(names, skipsUnknown);
   }
 
   /** With {@code ignoresUnknown}, an unknown name is {@link #IGNORED} too. */

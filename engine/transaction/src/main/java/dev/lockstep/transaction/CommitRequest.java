@@ -60,6 +60,7 @@ public record CommitRequest(
                   case Operation.OnTable onTable -> Stream.of(onTable.table().dataset());
                   case Operation.Restore restore ->
                       restore.tables().stream().map(TableName::dataset);
+                  case Operation.Procedure procedure -> Stream.of(procedure.dataset());
                   case Operation.CheckSchema check -> Stream.of(check.table().dataset());
                   case Operation.MovePosition(var change) -> Stream.of(change.dataset());
                   case Operation.Sql sql -> Stream.ofNullable(sql.options().defaultDataset());
@@ -92,7 +93,7 @@ public record CommitRequest(
 
   private static boolean mayBeVolatile(Operation operation) {
     return switch (operation) {
-      case Operation.Sql _ -> true;
+      case Operation.Sql _, Operation.Procedure _ -> true;
       case Operation.Overwrite(_, String where, _) -> SqlFragment.parse(where).mayBeVolatile();
       case Operation.Delete(_, String where) -> SqlFragment.parse(where).mayBeVolatile();
       case Operation.Append _,

@@ -17,11 +17,14 @@ import dev.lockstep.input.TransactionLogs;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
 import dev.lockstep.storage.RestoredImports;
 import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Turns the URIs of an import into files that a commit may reference. */
-final class ImportLoader {
+public final class ImportLoader {
   private static final int MAX_FILE_COUNT = 10_000;
 
   /** Each file in progress has a copy on the scratch disk. */
@@ -52,7 +55,7 @@ final class ImportLoader {
     Set<String> keys = urisByKey.keySet();
     checkOutsideTables(Set.copyOf(urisByKey.values()));
     checkNotImported(table, keys);
-    checkNotRestored(keys);
+    checkNotRestored(dependencies.store(), keys);
     // Extends that check to the commits after the snapshot.
     workspace.getReads().recordKeyRead(table);
     ParquetImporter importer =
@@ -78,7 +81,7 @@ final class ImportLoader {
   private Map<String, String> resolveKeys(BoundTable table, List<String> uris) {
     Map<String, String> keys = new LinkedHashMap<>();
     for (String uri : uris) {
-      checkImportAllowed(uri);
+      checkImportAllowed(dependencies, uri, workspace.getRights());
       ParquetImporter.checkImportable(dependencies.store().getLocation(), uri, table.schema());
       String normalized = dependencies.store().getLocation().toAbsoluteKey(uri);
       for (String key : uri.endsWith("/") ? listDataFiles(normalized) : List.of(normalized)) {
@@ -99,7 +102,8 @@ final class ImportLoader {
   private void checkOutsideTables(Set<String> uris) {
     // The node's credentials may not reach beyond the import prefixes.
     TransactionLogs logs =
-        new TransactionLogs(prefix -> isImportAllowed(prefix) ? listKeys(prefix) : Stream.empty());
+        new TransactionLogs(
+            prefix -> isImportAllowed(dependencies, prefix) ? listKeys(prefix) : Stream.empty());
     for (List<String> batch : Iterables.partition(uris, MAX_CONCURRENT_CHECKS)) {
       var _ =
           dependencies
@@ -161,9 +165,9 @@ final class ImportLoader {
   }
 
   /** Reads of such a key return the backup's copy, and not what the key holds now. */
-  private void checkNotRestored(Set<String> keys) {
+  public static void checkNotRestored(ObjectStore store, Collection<String> keys) {
     Optional<String> key =
-        keys.stream().filter(RestoredImports.createCopyFilter(dependencies.store())).findFirst();
+        keys.stream().filter(RestoredImports.createCopyFilter(store)).findFirst();
     if (key.isPresent()) {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST,
@@ -172,24 +176,21 @@ final class ImportLoader {
     }
   }
 
-  private boolean isImportAllowed(String uri) {
+  private static boolean isImportAllowed(Dependencies dependencies, String uri) {
     // Some S3 gateways resolve dot segments, which would lead out of an allowed prefix.
     return Splitter.on('/').splitToStream(uri).noneMatch(Set.of(".", "..")::contains)
         && dependencies.config().importPrefixes().stream()
             .anyMatch(prefix -> uri.startsWith(prefix.endsWith("/") ? prefix : prefix + "/"));
   }
 
-  private void checkImportAllowed(String uri) {
-    if (!isImportAllowed(uri)) {
+  static void checkImportAllowed(Dependencies dependencies, String uri, DatasetRights rights) {
+    if (!isImportAllowed(dependencies, uri)) {
       throw new LockstepException(
           ErrorCode.PERMISSION_DENIED,
           "cannot import '%s': it is not under an import prefix that the operator has allowed"
               .formatted(uri));
     }
-    if (!workspace
-        .getRights()
-        .importPolicy()
-        .test(dependencies.store().getLocation().toAbsoluteKey(uri))) {
+    if (!rights.importPolicy().test(dependencies.store().getLocation().toAbsoluteKey(uri))) {
       throw new LockstepException(
           ErrorCode.PERMISSION_DENIED,
           "the token may not import '%s'; create one with `--import PREFIX`".formatted(uri));

@@ -4,11 +4,14 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.query.QueryContext;
+import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.ddl.TtlChoice;
 import dev.lockstep.transaction.dml.RowOutcome;
+import dev.lockstep.transaction.workspace.Workspace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -83,6 +86,14 @@ public sealed interface Operation {
       this(tables, Long.toString(version), () -> version, ttl);
     }
   }
+
+  /**
+   * A step of a job that a node runs. {@code body} runs once for each execution of the commit.
+   *
+   * @param description stands for the content in the fingerprint
+   */
+  record Procedure(String dataset, String description, BiConsumer<Workspace, DdlExecutor> body)
+      implements Operation {}
 
   /**
    * One DDL or DML statement.

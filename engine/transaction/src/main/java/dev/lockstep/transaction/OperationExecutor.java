@@ -105,6 +105,10 @@ final class OperationExecutor {
                 restorer.restoreTables(names, version.getAsLong(), ttl);
                 return OptionalLong.empty();
               });
+      case Operation.Procedure procedure -> {
+        procedure.body().accept(workspace, ddlExecutor);
+        yield OptionalLong.empty();
+      }
       case Operation.CheckSchema check -> checkSchema(check);
       case Operation.MovePosition(var change) -> {
         workspace.movePosition(change);

@@ -95,6 +95,8 @@ public final class RequestFingerprints {
           putFields("check_schema", table, tableId, schemaId);
       case Operation.MovePosition(var move) ->
           putFields("position", move.dataset(), move.stream(), move.expected(), move.next());
+      case Operation.Procedure(String dataset, String description, _) ->
+          putFields("procedure", dataset, description);
       case Operation.Import(var table, var uris, var options) ->
           putFields("import" + options.toFingerprintText(), table).putList(uris);
       case Operation.Restore(var tables, String selector, _, TtlChoice ttl) ->

@@ -4,6 +4,7 @@ import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.retention.SnapshotResolver;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectStore;
@@ -67,6 +68,12 @@ public final class TransactionManager {
     return new CommitExecution(
             dependencies, schemaCache, schemaLoader, retryQueues, request, connection, cancellation)
         .run();
+  }
+
+  /** Throws unless a writer with {@code rights} may import the object {@code uri}. */
+  public void checkImportAllowed(String uri, DatasetRights rights) {
+    ImportLoader.checkImportAllowed(dependencies, uri, rights);
+    ParquetImporter.checkImportable(dependencies.store().getLocation(), uri);
   }
 
   /** Returns the number of calls of {@link #commit}, whatever their outcome. */

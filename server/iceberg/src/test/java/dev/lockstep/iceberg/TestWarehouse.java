@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.rpc.RpcSecurity;
+import dev.lockstep.iceberg.importer.ImportApi;
 import dev.lockstep.server.Backends;
 import dev.lockstep.server.Node;
 import dev.lockstep.server.NodeConfig;
@@ -57,7 +58,10 @@ public final class TestWarehouse implements AutoCloseable {
           Node.start(
               createConfig(name, directory.resolve(name)),
               new Backends(catalog.openSession(), storeCounter, List.of(), "us-east-1"),
-              services -> List.of(IcebergApi.createRouteGroup(services))));
+              services ->
+                  List.of(
+                      IcebergApi.createRouteGroup(services),
+                      ImportApi.createRouteGroup(services))));
     }
   }
 

@@ -332,6 +332,7 @@ final class NodeAssembly {
         retention,
         maintenance,
         startBackups(maintenance, tokens, duties),
+        new ClusterTasks(membership, rpcServer, rpcClient),
         membership,
         reachability,
         new CatalogAccessCheck(catalog, membership, rpcServer, rpcClient),

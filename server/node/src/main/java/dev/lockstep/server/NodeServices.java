@@ -53,6 +53,7 @@ public record NodeServices(
     Retention retention,
     Maintenance maintenance,
     BackupService backups,
+    ClusterTasks tasks,
     Membership membership,
     ClusterPeers peers,
     CatalogAccessCheck catalogCheck,

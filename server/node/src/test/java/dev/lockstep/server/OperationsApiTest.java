@@ -27,7 +27,9 @@ class OperationsApiTest extends SingleNodeTest {
     List<String> documented = new ArrayList<>();
     for (Map.Entry<String, JsonNode> path : OpenApiDocument.ROOT.path("paths").properties()) {
       for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
-        if (operation.getValue().has("operationId")) {
+        // The module server/iceberg adds the operations with its tag.
+        if (operation.getValue().has("operationId")
+            && !operation.getValue().at("/tags/0").asText().equals("iceberg")) {
           documented.add(
               "%s %s %s"
                   .formatted(

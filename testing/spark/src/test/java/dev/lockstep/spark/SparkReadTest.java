@@ -389,28 +389,6 @@ final class SparkReadTest extends SparkTestBase {
         .containsExactly(List.of(80_000L));
   }
 
-  private static S3Credentials readStoreCredentials() throws Exception {
-    JsonNode credentials =
-        new ObjectMapper()
-            .readTree(clusterDirectory.resolve("cluster.json").toFile())
-            .required("store_credentials");
-    return new S3Credentials(
-        credentials.required("access_key_id").asText(),
-        credentials.required("secret_access_key").asText());
-  }
-
-  private static URI readStoreUrl() throws Exception {
-    JsonNode cluster =
-        new ObjectMapper().readTree(clusterDirectory.resolve("cluster.json").toFile());
-    return cluster
-        .required("processes")
-        .valueStream()
-        .filter(process -> process.path("role").asText().equals("store"))
-        .map(process -> URI.create(process.required("url").asText()))
-        .findFirst()
-        .orElseThrow();
-  }
-
   private static String createReadToken(String dataset) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(config.urls().getFirst().resolve("/v1/tokens"))

@@ -1,5 +1,9 @@
 package dev.lockstep.spark;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import dev.lockstep.storage.S3Credentials;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +120,28 @@ abstract class SparkTestBase {
 
   static List<String> listDataFiles(String table) {
     return queryStrings("SELECT file_path FROM %s.files".formatted(table), 0);
+  }
+
+  static S3Credentials readStoreCredentials() throws Exception {
+    JsonNode credentials =
+        new ObjectMapper()
+            .readTree(clusterDirectory.resolve("cluster.json").toFile())
+            .required("store_credentials");
+    return new S3Credentials(
+        credentials.required("access_key_id").asText(),
+        credentials.required("secret_access_key").asText());
+  }
+
+  static URI readStoreUrl() throws Exception {
+    JsonNode cluster =
+        new ObjectMapper().readTree(clusterDirectory.resolve("cluster.json").toFile());
+    return cluster
+        .required("processes")
+        .valueStream()
+        .filter(process -> process.path("role").asText().equals("store"))
+        .map(process -> URI.create(process.required("url").asText()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static List<String> formatValues(List<Object> values) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -276,6 +277,18 @@ public final class Table {
         change.schemaChanged(),
         readEntries(change.addedEntries()),
         keyHashes == null ? null : reader.read(keyHashes, TableManifest.KEY_HASHES_CODEC));
+  }
+
+  /** Passes each entry to {@code visitor}, one at a time, without keeping them in memory. */
+  public void visitEntries(Consumer<FileEntry> visitor) {
+    var _ =
+        listEntries(
+            _ -> true,
+            entry -> {
+              visitor.accept(entry);
+              return false;
+            },
+            Integer.MAX_VALUE);
   }
 
   /** Returns the entries outside the file index, which are few. */

@@ -12,7 +12,6 @@ import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PartitionPaths;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.metadata.ParquetFooter;
-import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
@@ -67,20 +66,53 @@ public final class ParquetImporter {
       String uri, int directoryLength, TableSchema schema, InputOptions options) {
     checkImportable(store.getLocation(), uri, schema);
     String key = store.getLocation().toAbsoluteKey(uri);
+    long sizeBytes =
+        store
+            .findSize(key)
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        uri
+                            + ": the object does not exist; end the URI with '/' to import a directory"));
+    String displayName = PartitionPaths.markLoadedDirectory(uri, directoryLength);
+    return downloadCopy(
+        key,
+        sizeBytes,
+        copy ->
+            loadRunner.apply(
+                () -> importCopy(new InputFile(copy, displayName), key, schema, options)));
+  }
+
+  /** Reads a local file. */
+  public interface CopyReader<T> {
+    T readCopy(Path copy) throws IOException;
+  }
+
+  /** Passes a temporary copy of {@code uri} to {@code reader}, and names the URI in its errors. */
+  public <T> T readCopy(String uri, long sizeBytes, CopyReader<T> reader) {
+    return downloadCopy(
+        uri,
+        sizeBytes,
+        copy -> {
+          try {
+            return reader.readCopy(copy);
+          } catch (InvalidInputException e) {
+            throw e.withPosition(uri);
+          }
+        });
+  }
+
+  private <T> T downloadCopy(String uri, long sizeBytes, CopyReader<T> reader) {
     try {
       Path copy = stager.createScratchFile();
       try {
-        store.downloadRange(
-            key, 0, store.findSize(key).orElseThrow(() -> new ObjectNotFoundException(key)), copy);
-        String displayName = PartitionPaths.markLoadedDirectory(uri, directoryLength);
-        return loadRunner.apply(
-            () -> importCopy(new InputFile(copy, displayName), key, schema, options));
+        store.downloadRange(uri, 0, sizeBytes, copy);
+        return reader.readCopy(copy);
       } finally {
         Files.deleteIfExists(copy);
       }
     } catch (ObjectNotFoundException e) {
-      throw new InvalidInputException(
-          uri + ": the object does not exist; end the URI with '/' to import a directory", e);
+      throw new InvalidInputException(uri + ": the object does not exist", e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot import " + uri, e);
     }
@@ -90,21 +122,31 @@ public final class ParquetImporter {
       InputFile copy, String key, TableSchema schema, InputOptions options) {
     readFooter(copy).ifPresent(footer -> TransactionLogs.checkFooter(key, footer));
     ParquetRows rows = new ParquetRows(copy, options);
-    Optional<LocalParquet> inspected = rows.inspectFile(schema, /* minRowCount= */ 1);
-    if (inspected.isEmpty()) {
-      return stager.stageRows(schema, rows).stream()
-          .map(staged -> staged.file().withSourceUri(key))
-          .toList();
-    }
-    LocalParquet file = inspected.get();
-    return List.of(
-        new DataFile(
-            describeImport(copy.getPath(), key),
-            file.rowCount(),
-            schema.id(),
-            List.copyOf(file.columnNames().keySet()),
-            List.copyOf(file.columnNames().values()),
-            file.bounds()));
+    Optional<DataFile> reference =
+        referenceObject(rows, key, schema, schema.id(), /* skipsUnknown= */ false);
+    return reference.isPresent()
+        ? List.of(reference.get())
+        : stager.stageRows(schema, rows).stream()
+            .map(staged -> staged.file().withSourceUri(key))
+            .toList();
+  }
+
+  /**
+   * Decodes {@code rows}, a copy of the object {@code key}. Returns empty unless scans can read it
+   * as it is.
+   */
+  public static Optional<DataFile> referenceObject(
+      ParquetRows rows, String key, TableSchema schema, int schemaId, boolean skipsUnknown) {
+    return rows.inspectFile(schema, /* minRowCount= */ 1, skipsUnknown)
+        .map(
+            file ->
+                new DataFile(
+                    describeImport(file.path(), key),
+                    file.rowCount(),
+                    schemaId,
+                    List.copyOf(file.columnNames().keySet()),
+                    List.copyOf(file.columnNames().values()),
+                    file.bounds()));
   }
 
   private static Optional<ParquetFooter> readFooter(InputFile copy) {
@@ -125,17 +167,23 @@ public final class ParquetImporter {
 
   /** Refuses a {@code uri} or a {@code schema} that no import can have. */
   public static void checkImportable(StoreLocation warehouse, String uri, TableSchema schema) {
-    String problem;
-    if (!StoreLocation.isAbsolute(uri)) {
-      problem = "it is not of the form s3://bucket/key";
-    } else if (warehouse.containsKey(uri)) {
-      problem = "it lies inside the warehouse, whose objects cleanup may delete";
-    } else if (schema.hasPrimaryKey()) {
-      problem = "the table has a primary key; upsert the file instead";
-    } else {
-      return;
+    checkImportable(warehouse, uri);
+    if (schema.hasPrimaryKey()) {
+      throw createRefusal(uri, "the table has a primary key; upsert the file instead");
     }
-    throw new LockstepException(
+  }
+
+  public static void checkImportable(StoreLocation warehouse, String uri) {
+    if (!StoreLocation.isAbsolute(uri)) {
+      throw createRefusal(uri, "it is not of the form s3://bucket/key");
+    }
+    if (warehouse.containsKey(uri)) {
+      throw createRefusal(uri, "it lies inside the warehouse, whose objects cleanup may delete");
+    }
+  }
+
+  private static LockstepException createRefusal(String uri, String problem) {
+    return new LockstepException(
         ErrorCode.INVALID_REQUEST, "cannot import '%s': %s".formatted(uri, problem));
   }
 }

@@ -19,7 +19,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn> impliedColumns) {
   static ParquetMapping create(InputFile file, ParquetFooter footer, TableSchema schema) {
-    ColumnMatcher matcher = new ColumnMatcher(schema);
+    return create(file, footer, new ColumnMatcher(schema));
+  }
+
+  static ParquetMapping create(InputFile file, ParquetFooter footer, ColumnMatcher matcher) {
     checkNoDurations(footer, matcher);
     List<String> names = footer.getColumnNames();
     List<ImpliedColumn> implied =

@@ -23,6 +23,7 @@ import dev.lockstep.parquet.read.PageMemory;
 import dev.lockstep.parquet.read.ParquetDecoder;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
+import dev.lockstep.staging.ColumnMatcher;
 import dev.lockstep.staging.LocalParquet;
 import dev.lockstep.staging.RowReader;
 import dev.lockstep.staging.RowSource;
@@ -118,9 +119,15 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
    * {@code minRowCount} rows.
    */
   Optional<LocalParquet> inspectFile(TableSchema schema, long minRowCount) {
+    return inspectFile(schema, minRowCount, /* skipsUnknown= */ false);
+  }
+
+  /** With {@code skipsUnknown}, the file may have fields that {@code schema} lacks. */
+  Optional<LocalParquet> inspectFile(TableSchema schema, long minRowCount, boolean skipsUnknown) {
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       ParquetFooter footer = ParquetFooter.read(channel);
-      ParquetMapping mapping = ParquetMapping.create(file, footer, schema);
+      ParquetMapping mapping =
+          ParquetMapping.create(file, footer, new ColumnMatcher(schema, skipsUnknown));
       boolean omitsRequiredColumn =
           schema.columns().stream()
               .anyMatch(column -> !column.nullable() && !mapping.columns().containsValue(column));

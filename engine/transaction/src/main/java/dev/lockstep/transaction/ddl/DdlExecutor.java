@@ -175,6 +175,17 @@ public final class DdlExecutor {
     return archives.clearArchive(dataset, rollup);
   }
 
+  /**
+   * Refuses a {@code successor} that lacks a column that a policy of {@code table} uses. If it
+   * {@code keepsColumnIds}, the columns of materialized views must keep their ids too.
+   */
+  public void checkDependents(BoundTable table, TableSchema successor, boolean keepsColumnIds) {
+    policies.checkColumnsKept(table, successor);
+    if (keepsColumnIds) {
+      MaterializedViews.checkColumnsKept(table, successor);
+    }
+  }
+
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */
   public BoundTable copyDefinition(
       TableName name, Table source, Snapshot sourceSnapshot, TtlChoice ttlChoice) {

@@ -61,6 +61,10 @@ final class CommitOptions {
     }
   }
 
+  boolean hasAnyOption() {
+    return key != null || message != null || baseVersion != null;
+  }
+
   boolean hasBaseVersion() {
     return baseVersion != null;
   }

@@ -19,6 +19,7 @@ import dev.lockstep.common.TlsFiles;
 import dev.lockstep.common.Zones;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.iceberg.IcebergApi;
+import dev.lockstep.iceberg.importer.ImportApi;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.postgres.PostgresServer;
 import dev.lockstep.postgres.SyntheticSessions;
@@ -247,7 +248,9 @@ public final class NodeCommand implements Callable<Integer> {
                     new S3RequestSigner(storeConfig, store::estimateServerTime),
                     storeConfig,
                     store)),
-            services -> List.of(IcebergApi.createRouteGroup(services)),
+            services ->
+                List.of(
+                    IcebergApi.createRouteGroup(services), ImportApi.createRouteGroup(services)),
             SyntheticSessions::new);
     postgres.serve(node.getServices());
     node.addPortDrain(postgres::close);

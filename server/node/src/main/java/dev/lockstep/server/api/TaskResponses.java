@@ -18,17 +18,23 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Streams the progress and the result of an admin's long task as NDJSON. */
-final class TaskResponses {
+/** Streams the progress and the result of a long task as NDJSON. */
+public final class TaskResponses {
   private static final String NDJSON_MEDIA_TYPE = "application/x-ndjson";
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
   private TaskResponses() {}
 
-  /** Runs {@code task}, whose progress and result are records. */
+  /** Like {@link #streamTask}, for admins only. */
   static void runTask(Exchange exchange, Function<Consumer<Record>, Record> task)
       throws IOException {
     exchange.getPrincipal().grants().checkAdmin();
+    streamTask(exchange, task);
+  }
+
+  /** Runs {@code task}, whose progress and result are records. */
+  public static void streamTask(Exchange exchange, Function<Consumer<Record>, Record> task)
+      throws IOException {
     OutputStream output =
         exchange.openStream(
             NDJSON_MEDIA_TYPE, WriteTimeouts.getPauseTimeout(null), new Cancellation());

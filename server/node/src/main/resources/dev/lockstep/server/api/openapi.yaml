@@ -681,6 +681,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Progress"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/imports:
+    post:
+      operationId: importIceberg
+      tags: [iceberg]
+      summary: Make a table equal the current snapshot of an Iceberg metadata file, in one commit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, iceberg]
+              additionalProperties: false
+              properties:
+                table: {type: string}
+                iceberg: {type: string, description: The URI of the metadata file.}
+                create: {type: boolean, default: false}
+      responses:
+        "200": {$ref: "#/components/responses/Progress"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backups:
     post:
       operationId: createBackup
