@@ -45,6 +45,8 @@ class CommitResult:
     """The rows that a table's MAX FUTURE has excluded; 0 in a replay."""
     unreached_archives: tuple[str, ...] = ()
     """The materialized views whose expired rows a delete has left; empty in a replay."""
+    kept_row_count: int = 0
+    """The new rows that PUBLISH BRANCH has left unchanged; 0 in a replay."""
 
 
 @dataclass(frozen=True)
@@ -86,6 +88,7 @@ class Snapshot:
     client: "Client"
     version: int
     reads: list[Read | _QueryRead] = field(default_factory=list)
+    branch: str | None = None
     _owner: _ReadOwner | None = field(default=None, init=False, repr=False)
 
     def query(self, sql: str, parameters: Sequence[object] = ()) -> pa.Table:
@@ -93,9 +96,9 @@ class Snapshot:
         self._check_owner()
         read = _QueryRead(sql, _encode_parameters(parameters))
         try:
-            table = self.client.query(sql, parameters, version=self.version).table
+            result = self.client.query(sql, parameters, version=self.version, branch=self.branch)
             read.failed = False
-            return table
+            return result.table
         finally:
             if read not in self.reads:
                 self.reads.append(read)
@@ -152,18 +155,20 @@ class Client:
         base_version: int | Literal["latest"] | None = None,
         reads: Sequence[Read] = (),
         message: str | None = None,
+        branch: str | None = None,
     ) -> CommitResult:
         """Applies ``operations`` atomically, at most once for the idempotency ``key``.
 
         ``base_version`` is the version that the data was derived from, or ``"latest"`` if nothing
-        was read. It is optional if every operation is an ``Append`` or ``Sql``.
+        was read. It is optional if every operation is an ``Append`` or ``Sql``. With ``branch``,
+        the changes are visible only there until it is published.
 
         Raises:
             ConflictError: a commit after ``base_version`` changed the same rows.
             OutcomeUnknownError: it may have committed. Call again with the same key and operations.
             ValueError: a write has no rows, but had some when a call with this key failed.
         """
-        fields = {"base_version": base_version, "message": message}
+        fields = {"base_version": base_version, "message": message, "branch": branch}
         commit = _encode_request(key, operations, reads, fields)
         if emptied := self._commit_history.record_call(key, commit.row_counts):
             raise ValueError(
@@ -190,9 +195,13 @@ class Client:
                     "OUTCOME_UNKNOWN", f"commit again with key={key!r}: {error}"
                 ) from error
             raise
-        skipped_row_count = result.get("skipped_row_count", 0)
-        views = tuple(result.get("unreached_archives", ()))
-        return CommitResult(result["version"], result["replayed"], skipped_row_count, views)
+        return CommitResult(
+            result["version"],
+            result["replayed"],
+            result.get("skipped_row_count", 0),
+            tuple(result.get("unreached_archives", ())),
+            result.get("kept_row_count", 0),
+        )
 
     def list_positions(self, dataset: str, *, version: int | None = None) -> dict[str, int]:
         """Returns the position of each stream, by default at the latest version."""
@@ -214,6 +223,7 @@ class Client:
         *,
         repeatable: bool = False,
         max_runs: int = 20,
+        branch: str | None = None,
     ) -> CommitResult:
         """Commits the result of ``build_operations`` at most once for ``key``.
 
@@ -256,10 +266,15 @@ class Client:
                         + _RERUN_ADVICE
                     )
             snapshot = self._open_snapshot_before(outcome.version)
+            snapshot.branch = branch
             snapshot._owner = _ReadOwner(os.getpid())
             try:
                 operations = build_operations(snapshot)
-                fields = {"base_version": snapshot.version, "compare": "operations"}
+                fields = {
+                    "base_version": snapshot.version,
+                    "compare": "operations",
+                    "branch": branch,
+                }
                 commit = _encode_request(run_key, operations, snapshot.reads, fields)
                 is_late = time.monotonic() - start_time > _REFUSAL_RECHECK_AGE_S
                 if is_late and not is_replay and not self._are_runs_refused(key, run_index):
@@ -333,11 +348,13 @@ class Client:
         tag: str | None = None,
         timestamp: datetime.datetime | None = None,
         max_staleness_ms: int | None = None,
+        branch: str | None = None,
     ) -> QueryResult:
         """Runs one statement at the latest version, or at the one that a selector names.
 
         If the cluster cannot confirm the latest version, the statement may read one that was the
-        latest within ``max_staleness_ms``. The default is the token's limit.
+        latest within ``max_staleness_ms``. The default is the token's limit. With ``branch``, it
+        reads that branch as the version has it.
         """
         if timestamp is not None and timestamp.utcoffset() is None:
             raise ValueError(f"timestamp={timestamp} has no time zone")
@@ -348,6 +365,7 @@ class Client:
             "tag": tag,
             "timestamp": timestamp and timestamp.isoformat(),
             "max_staleness_ms": max_staleness_ms,
+            "branch": branch,
         }
         body = json.dumps(_drop_none_values(request)).encode()
         response = self._transport.send_request(
@@ -360,9 +378,9 @@ class Client:
             None if staleness_ms is None else int(staleness_ms),
         )
 
-    def open_snapshot(self) -> Snapshot:
+    def open_snapshot(self, *, branch: str | None = None) -> Snapshot:
         """Returns the latest version, which stays readable for the retention period."""
-        return Snapshot(self, self.query("SELECT 1").version)
+        return Snapshot(self, self.query("SELECT 1", branch=branch).version, branch=branch)
 
 
 def _encode_request(

@@ -26,6 +26,17 @@ public final class Changes {
     return this;
   }
 
+  /** Commits to {@code branch}. */
+  @CanIgnoreReturnValue
+  public Changes setBranch(String branch) {
+    body.put("branch", branch);
+    return this;
+  }
+
+  @Nullable String getBranch() {
+    return body.path("branch").textValue();
+  }
+
   @CanIgnoreReturnValue
   public Changes setMessage(String message) {
     body.put("message", message);

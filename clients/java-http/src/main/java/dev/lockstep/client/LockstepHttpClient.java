@@ -1,10 +1,14 @@
 package dev.lockstep.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
+import java.net.URLEncoder;
 import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Queries and changes a cluster through its nodes alone. Thread-safe. */
 public final class LockstepHttpClient implements AutoCloseable {
@@ -32,7 +36,7 @@ public final class LockstepHttpClient implements AutoCloseable {
   @CanIgnoreReturnValue
   public long commitChanges(String key, Changes changes) {
     return transport
-        .sendCommit(key, () -> changes.encodeBody(new RowEncoder(this, key)))
+        .sendCommit(key, () -> changes.encodeBody(new RowEncoder(this, key, changes.getBranch())))
         .required("version")
         .asLong();
   }
@@ -48,8 +52,14 @@ public final class LockstepHttpClient implements AutoCloseable {
 
   /** Returns the latest definition of a table. The names are not quoted. */
   public TableDescription describeTable(String dataset, String table) {
-    return TableDescription.fromJson(
-        transport.sendRequest(Request.forGet(Request.formatTablePath(dataset, table))));
+    return describeTable(dataset, table, /* branch= */ null);
+  }
+
+  TableDescription describeTable(String dataset, String table, @Nullable String branch) {
+    String path =
+        Request.formatTablePath(dataset, table)
+            + (branch == null ? "" : "?branch=" + URLEncoder.encode(branch, UTF_8));
+    return TableDescription.fromJson(transport.sendRequest(Request.forGet(path)));
   }
 
   @Override

@@ -60,8 +60,13 @@ public final class Query {
     return new Query(body.deepCopy().put("max_staleness_ms", maxStaleness.toMillis()));
   }
 
+  /** Reads the base of {@code branch} with its changes. A transaction ignores it. */
+  public Query onBranch(String branch) {
+    return new Query(body.deepCopy().put("branch", branch));
+  }
+
   private ObjectNode copyWithoutSelector() {
-    return body.deepCopy().retain("statements", "max_staleness_ms");
+    return body.deepCopy().retain("statements", "max_staleness_ms", "branch");
   }
 
   /** Returns a request body with the statements and no version selector. */

@@ -75,10 +75,12 @@ final class RowEncoder {
   private final LockstepHttpClient client;
   private final Map<String, List<TableDescription.Column>> columnsByTable = new HashMap<>();
   private final String key;
+  private final @Nullable String branch;
   private final List<Map.Entry<String, JsonNode>> fieldsToWiden = new ArrayList<>();
   private @Nullable String typeError;
 
-  RowEncoder(LockstepHttpClient client, String key) {
+  RowEncoder(LockstepHttpClient client, String key, @Nullable String branch) {
+    this.branch = branch;
     this.client = client;
     this.key = key;
   }
@@ -265,7 +267,7 @@ final class RowEncoder {
     Matcher name = TABLE_NAME.matcher(table);
     try {
       return name.matches()
-          ? client.describeTable(parsePart(name, 1), parsePart(name, 2)).columns()
+          ? client.describeTable(parsePart(name, 1), parsePart(name, 2), branch).columns()
           : List.of();
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {

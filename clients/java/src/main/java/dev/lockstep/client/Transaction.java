@@ -1,6 +1,7 @@
 package dev.lockstep.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +15,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.staging.RowSource;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
+import java.net.URLEncoder;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -184,6 +186,15 @@ public final class Transaction implements BeginResult, AutoCloseable {
     request.put("base_version", "latest");
   }
 
+  /** Makes the transaction read and change {@code branch}. Call it before any other method. */
+  public void setBranch(String branch) {
+    checkOpen();
+    checkState(
+        operations.isEmpty() && handles.isEmpty() && !hasRead,
+        "the transaction has already read or changed a table");
+    request.put("branch", branch);
+  }
+
   /** Sets the text that the commit log shows. */
   public void setMessage(String message) {
     checkOpen();
@@ -265,6 +276,9 @@ public final class Transaction implements BeginResult, AutoCloseable {
     // Without operations the request can only replay.
     ObjectNode replay = Json.createObject().put("content_digest", computeContentDigest());
     replay.putArray("operations");
+    if (request.has("branch")) {
+      replay.set("branch", request.get("branch"));
+    }
     transport.sendRequest(new Request("POST", "/v1/commits", committedKey, replay));
   }
 
@@ -278,7 +292,12 @@ public final class Transaction implements BeginResult, AutoCloseable {
 
   private StagingHandle fetchHandle(TableName name) {
     String path =
-        Request.formatTablePath(name.dataset(), name.name()) + "?version=" + getBaseVersion();
+        Request.formatTablePath(name.dataset(), name.name())
+            + "?version="
+            + getBaseVersion()
+            + (request.has("branch")
+                ? "&branch=" + URLEncoder.encode(request.get("branch").asText(), UTF_8)
+                : "");
     return new StagingHandle(
         storeAddress,
         attempt.getKey(),
@@ -345,11 +364,16 @@ public final class Transaction implements BeginResult, AutoCloseable {
   private Request createQueryRequest(Query query) {
     recordRead();
     if (operations.isEmpty()) {
-      return query.atVersion(getBaseVersion()).toRequest();
+      ObjectNode body = query.copyStatements().put("version", getBaseVersion());
+      if (request.has("branch")) {
+        body.set("branch", request.get("branch"));
+      }
+      return new Request("POST", "/v1/query", /* idempotencyKey= */ null, body);
     }
     uploadPack();
     ObjectNode body = query.copyStatements();
-    body.set("pending", request.deepCopy().retain("attempt", "base_version", "operations"));
+    body.set(
+        "pending", request.deepCopy().retain("attempt", "base_version", "branch", "operations"));
     return new Request("POST", "/v1/query", attempt.getKey(), body);
   }
 

@@ -39,7 +39,8 @@ public enum Feature {
   NESTED_COLUMNS(10),
 
   /** Root manifests have branches and reverts. */
-  BRANCHES(16),
+  BRANCHES(12),
+
   /** Rollups have archives, into which an expiry must move its rows. */
   VIEW_ARCHIVES(14);
 

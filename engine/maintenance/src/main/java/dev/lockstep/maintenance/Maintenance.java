@@ -148,6 +148,11 @@ public final class Maintenance implements AutoCloseable {
     return backups;
   }
 
+  /** Runs {@code step} every {@code interval} while {@code isDuty} holds, until this is closed. */
+  public void startTask(String name, Duration interval, BooleanSupplier isDuty, Runnable step) {
+    startLoop(name, () -> interval, isDuty, step);
+  }
+
   private Duration getOrphanScanInterval() {
     return context.getIntervalPolicy().period().dividedBy(orphanScanner.isInterrupted() ? 60 : 2);
   }

@@ -45,7 +45,12 @@ public interface InternalSession extends AutoCloseable {
    * Returns the live rows of {@code table}, except some that are live in the same file of {@code
    * other}. The reverse call omits the same rows.
    */
-  String bindChangedRows(Table table, Table other);
+  default String bindChangedRows(Table table, Table other) {
+    return bindChangedRows(table, other, Filter.all());
+  }
+
+  /** Returns exactly those of these rows that satisfy {@code filter}. */
+  String bindChangedRows(Table table, Table other, Filter filter);
 
   /**
    * Returns those rows of the {@code Rows} entries among {@code entries} that are live in {@code

@@ -19,10 +19,15 @@ import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
+import dev.lockstep.transaction.branch.BranchExecutor;
+import dev.lockstep.transaction.branch.BranchWrites;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.dml.HotRows;
+import dev.lockstep.transaction.history.FinalConflictException;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.time.Duration;
@@ -62,6 +67,8 @@ final class CommitExecution {
   private final List<OptionalLong> rowCounts = new ArrayList<>();
   private long skippedRowCount;
   private List<TableName> unreachedArchives = List.of();
+  private OptionalLong keptRowCount = OptionalLong.empty();
+  private @Nullable OpenBranch branch;
   private Map<TableName, BoundTable> cachedTables;
   private @Nullable SnapshotLease lease;
   private List<Long> contendedTableIds = List.of();
@@ -85,7 +92,7 @@ final class CommitExecution {
     this.cancellation = cancellation;
     this.fingerprint = runLoad(() -> RequestFingerprints.compute(request));
     this.baseVersion =
-        request.base() instanceof BaseVersion.Numbered(long version)
+        request.base() instanceof BaseVersion.Numbered(long version) && !request.isPublication()
             ? OptionalLong.of(version)
             : OptionalLong.empty();
     this.cachedTables = findCachedTables();
@@ -191,6 +198,9 @@ final class CommitExecution {
     Workspace workspace;
     try {
       workspace = executeOperations(attempt, packMemory);
+    } catch (FinalConflictException e) {
+      Outcome outcome = dependencies.committer().recordConflict(attempt, e.getMessage());
+      return Optional.of(toResult(outcome, attempt.isSuperseded()));
     } catch (LockstepException e) {
       request.verifyUploads();
       if (request.clientAttemptId() != null && e.getCode() == ErrorCode.CONFLICT) {
@@ -209,7 +219,8 @@ final class CommitExecution {
     executionTime = scheduler.getElapsedSince(startNanos);
     try {
       Outcome outcome =
-          dependencies.submit(attempt, workspace, request.message(), chooseRecording(workspace));
+          dependencies.submit(
+              attempt, workspace, createChangeSet(workspace), chooseRecording(workspace));
       schemaCache.removeTables(workspace.getRedefinedNames());
       return Optional.of(toResult(outcome, attempt.isSuperseded()));
     } catch (UnrecordedConflictException e) {
@@ -221,6 +232,19 @@ final class CommitExecution {
       contendedTableIds = baseVersion.isPresent() ? List.of() : workspace.getReads().listTableIds();
       return Optional.empty();
     }
+  }
+
+  private ChangeSet createChangeSet(Workspace workspace) {
+    ChangeSet changeSet = workspace.toChangeSet(request.message());
+    // A condition that needs a query looks up the name of its table.
+    return branch == null
+        ? changeSet
+        : BranchWrites.wrapCommit(
+            branch,
+            changeSet,
+            /* isBlind= */ baseVersion.isEmpty()
+                && changeSet.readSet().definitions().isEmpty()
+                && request.operations().stream().noneMatch(Operation.Sql.class::isInstance));
   }
 
   private static LockstepException createRerunError(RuntimeException conflict) {
@@ -246,25 +270,32 @@ final class CommitExecution {
   private Workspace executeOperations(Attempt attempt, MemoryBudget.Lease packMemory) {
     DeferredUploads uploads =
         new DeferredUploads(dependencies.store(), dependencies.config().scheduler(), packMemory);
+    OpenBranch opened =
+        request.branch() == null
+            ? null
+            : dependencies.openBranch(getSnapshot(), request.branch(), request.rights());
+    branch = opened;
+    // On a branch, even a blind write depends on the rows of the base that it replaces.
     Workspace workspace =
         new Workspace(
             dependencies.engine(),
             request.rights(),
-            baseVersion,
-            this::getSnapshot,
+            opened == null ? baseVersion : OptionalLong.of(opened.getVersion()),
+            opened == null ? this::getSnapshot : opened::snapshot,
             () -> dependencies.createStager(uploads, attempt.getStagingPrefix(), packMemory),
             cachedTables);
     workspace.setCancellation(cancellation);
     OperationExecutor executor =
         new OperationExecutor(
-            dependencies, workspace, request.clientAttemptId(), /* isPreview= */ false);
+            dependencies, workspace, request.clientAttemptId(), opened, /* isPreview= */ false);
     ListMultimap<Long, Integer> readIndexes =
         Multimaps.index(
             IntStream.range(0, request.reads().size()).iterator(),
             index -> request.reads().get(index).operationCount());
-    // Only a request that may execute again may depend on an unpublished commit.
+    // Only a request that may execute again may depend on an unpublished commit, and none on a
+    // branch.
     HotRows hotRows =
-        baseVersion.isEmpty() && request.clientAttemptId() == null
+        baseVersion.isEmpty() && opened == null && request.clientAttemptId() == null
             ? executor.deferRowReads()
             : null;
     declareReads(executor, readIndexes.get(0L));
@@ -279,6 +310,8 @@ final class CommitExecution {
         }
         try {
           rowCounts.add(executor.execute(operation));
+        } catch (FinalConflictException e) {
+          throw e;
         } catch (LockstepException e) {
           LockstepException error = dependencies.committer().translateFailure(attempt, e);
           throw request.operations().size() == 1
@@ -298,6 +331,10 @@ final class CommitExecution {
     }
     skippedRowCount = workspace.getSkippedRowCount();
     unreachedArchives = workspace.listUnreachedArchives();
+    keptRowCount = workspace.findKeptRowCount();
+    if (keptRowCount.isPresent() && request.base() instanceof BaseVersion.Numbered(long version)) {
+      BranchExecutor.checkUnchangedSince(workspace.listChangesAfter(0), version);
+    }
     return workspace;
   }
 
@@ -317,7 +354,8 @@ final class CommitExecution {
    */
   private Map<TableName, BoundTable> findCachedTables() {
     Map<TableName, BoundTable> tables = new HashMap<>();
-    if (request.reads().stream().anyMatch(DeclaredRead.Query.class::isInstance)
+    if (request.branch() != null
+        || request.reads().stream().anyMatch(DeclaredRead.Query.class::isInstance)
         || !request.operations().stream()
             .filter(operation -> !(operation instanceof Operation.MovePosition))
             .allMatch(
@@ -395,6 +433,10 @@ final class CommitExecution {
   }
 
   private void releaseSnapshot() {
+    if (branch != null) {
+      branch.close();
+      branch = null;
+    }
     if (lease != null) {
       lease.close();
       lease = null;
@@ -406,7 +448,8 @@ final class CommitExecution {
       case Outcome.Committed(long version) ->
           replayed
               ? CommitResult.ofReplay(version)
-              : new CommitResult(version, false, rowCounts, skippedRowCount, unreachedArchives);
+              : new CommitResult(
+                  version, false, rowCounts, skippedRowCount, unreachedArchives, keptRowCount);
       case Outcome.Refused(var code, String message) ->
           throw new LockstepException(
               code, replayed ? request.rights().redactRefusal(message) : message);

@@ -6,11 +6,14 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.LocalFile;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.transaction.sql.SqlFragment;
+import dev.lockstep.transaction.sql.SqlStatements;
+import dev.lockstep.transaction.sql.StatementKind;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploads the local files that {@code operations} read
  * @param writesFingerprint replaces the fingerprint of the whole request, for a transaction whose
  *     retry has another base version or other staged files
+ * @param branch the branch that gets the commit, or null
  */
 public record CommitRequest(
     String key,
@@ -32,7 +36,8 @@ public record CommitRequest(
     DatasetRights rights,
     @Nullable String clientAttemptId,
     List<LocalFile> uploads,
-    @Nullable Fingerprint writesFingerprint) {
+    @Nullable Fingerprint writesFingerprint,
+    @Nullable String branch) {
   public CommitRequest {
     operations = List.copyOf(operations);
     reads = List.copyOf(reads);
@@ -48,7 +53,7 @@ public record CommitRequest(
       List<DeclaredRead> reads,
       DatasetRights rights,
       @Nullable String clientAttemptId) {
-    this(key, base, message, operations, reads, rights, clientAttemptId, List.of(), null);
+    this(key, base, message, operations, reads, rights, clientAttemptId, List.of(), null, null);
   }
 
   /** Returns the first dataset that an operation names outside of SQL text. */
@@ -70,12 +75,63 @@ public record CommitRequest(
 
   public CommitRequest withUploads(List<LocalFile> files) {
     return new CommitRequest(
-        key, base, message, operations, reads, rights, clientAttemptId, files, writesFingerprint);
+        key,
+        base,
+        message,
+        operations,
+        reads,
+        rights,
+        clientAttemptId,
+        files,
+        writesFingerprint,
+        branch);
   }
 
   public CommitRequest withWritesFingerprint(Fingerprint fingerprint) {
     return new CommitRequest(
-        key, base, message, operations, reads, rights, clientAttemptId, uploads, fingerprint);
+        key,
+        base,
+        message,
+        operations,
+        reads,
+        rights,
+        clientAttemptId,
+        uploads,
+        fingerprint,
+        branch);
+  }
+
+  /**
+   * Returns whether the request only publishes a branch. Its base version then applies to the
+   * branch, and not to the tables, whose later rows the publication checks by itself.
+   */
+  boolean isPublication() {
+    return reads.isEmpty() && hasOnlyStatements(StatementKind.PUBLISH_BRANCH::equals);
+  }
+
+  private boolean hasOnlyStatements(Predicate<StatementKind> test) {
+    return !operations.isEmpty()
+        && operations.stream()
+            .allMatch(
+                operation ->
+                    operation instanceof Operation.Sql sql
+                        && test.test(SqlStatements.classify(sql.sql())));
+  }
+
+  /** Ignores {@code branchName} if all operations create, drop or publish a branch. */
+  public CommitRequest withBranch(@Nullable String branchName) {
+    boolean hasBranch = branchName != null && !hasOnlyStatements(StatementKind::managesBranch);
+    return new CommitRequest(
+        key,
+        base,
+        message,
+        operations,
+        reads,
+        rights,
+        clientAttemptId,
+        uploads,
+        writesFingerprint,
+        hasBranch ? branchName : null);
   }
 
   /**

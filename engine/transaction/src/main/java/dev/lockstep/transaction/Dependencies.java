@@ -3,6 +3,7 @@ package dev.lockstep.transaction;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.SnapshotResolver;
@@ -13,6 +14,7 @@ import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EntryContent;
@@ -20,6 +22,9 @@ import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.branch.BranchMonitor;
+import dev.lockstep.transaction.branch.BranchResolver;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.conflict.ExactConflictChecker;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.DatasetRights;
@@ -35,7 +40,17 @@ record Dependencies(
     QueryEngine engine,
     ObjectStore store,
     ClientFileCache clientFileCache,
-    LookupKeys lookupKeys) {
+    LookupKeys lookupKeys,
+    BranchResolver branches) {
+  BranchMonitor createBranchMonitor() {
+    return new BranchMonitor(committer, resolver, engine, this::createStager);
+  }
+
+  /** Opens a branch of {@code snapshot}, whose lease the caller holds. */
+  OpenBranch openBranch(Snapshot snapshot, String name, DatasetRights rights) {
+    return branches.openBranch(snapshot, name, rights.readPolicy(), engine.readClock());
+  }
+
   /** The stager's pack is on the heap until the caller closes {@code packMemory}. */
   Stager createStager(StagingPrefix prefix, MemoryBudget.Lease packMemory) {
     return createStager(store, prefix, packMemory);
@@ -53,8 +68,7 @@ record Dependencies(
 
   /** Completes {@code attempt} with its data pack, and submits it. */
   Outcome submit(
-      Attempt attempt, Workspace workspace, String message, ConflictRecording recording) {
-    ChangeSet changeSet = workspace.toChangeSet(message);
+      Attempt attempt, Workspace workspace, ChangeSet changeSet, ConflictRecording recording) {
     Stager stager = workspace.getStager();
     Map<FileLocation, byte[]> packedFiles = stager.getPackedFiles();
     config.uploadListener().accept(changeSet, stager.getRetainedUploads());
@@ -63,8 +77,12 @@ record Dependencies(
         attempt,
         changeSet,
         stager.sealPack(attempt.signChangeSet(changeSet)),
-        new ExactConflictChecker(
-            engine, resolver, packedFiles, stager.getLookupHashes(), config.scheduler()),
+        // A publication that executes again checks the later commits by itself, and keeps their
+        // rows.
+        workspace.findKeptRowCount().isPresent() && recording == ConflictRecording.NONE
+            ? ConflictChecker.CONSERVATIVE
+            : new ExactConflictChecker(
+                engine, resolver, packedFiles, stager.getLookupHashes(), config.scheduler()),
         recording);
   }
 

@@ -11,11 +11,16 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.staging.StagedFile;
+import dev.lockstep.transaction.branch.BranchExecutor;
+import dev.lockstep.transaction.branch.BranchWrites;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.ddl.DdlExecutor;
 import dev.lockstep.transaction.dml.DmlExecutor;
 import dev.lockstep.transaction.dml.HotRows;
 import dev.lockstep.transaction.dml.RowExecutor;
 import dev.lockstep.transaction.history.TableRestorer;
+import dev.lockstep.transaction.history.VersionReverter;
+import dev.lockstep.transaction.sql.BranchStatement;
 import dev.lockstep.transaction.sql.CloneStatement;
 import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DmlStatement;
@@ -37,7 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns operations into the changes and reads of one workspace. */
 final class OperationExecutor {
+  private final Dependencies dependencies;
   private final Workspace workspace;
+  private final @Nullable OpenBranch branch;
   private final RowLoader rowLoader;
   private final ImportLoader importLoader;
   private final RowExecutor rowExecutor;
@@ -54,7 +61,10 @@ final class OperationExecutor {
       Dependencies dependencies,
       Workspace workspace,
       @Nullable String clientAttemptId,
+      @Nullable OpenBranch branch,
       boolean isPreview) {
+    this.branch = branch;
+    this.dependencies = dependencies;
     this.pendingResults =
         clientAttemptId != null && workspace.hasNumericBase()
             ? new PendingResults(dependencies, workspace, clientAttemptId, isPreview)
@@ -81,6 +91,22 @@ final class OperationExecutor {
   }
 
   OptionalLong execute(Operation operation) {
+    if (branch == null) {
+      return executeOperation(operation);
+    }
+    switch (operation) {
+      case Operation.Import _ -> throw BranchWrites.createRefusal("an import");
+      case Operation.Restore _ -> throw BranchWrites.createRefusal("a restore");
+      case Operation.MovePosition _ -> throw BranchWrites.createRefusal("a stream position");
+      default -> {}
+    }
+    int changeCount = workspace.getChangeCount();
+    OptionalLong rowCount = executeOperation(operation);
+    BranchWrites.checkChanges(branch, workspace.listChangesAfter(changeCount));
+    return rowCount;
+  }
+
+  private OptionalLong executeOperation(Operation operation) {
     if (pendingResults != null) {
       pendingResults.startOperation(operation);
     }
@@ -217,6 +243,9 @@ final class OperationExecutor {
         context -> context.toBuilder().setDefaultDataset(options.defaultDataset()).build(),
         () ->
             switch (statement) {
+              case CloneStatement _ when branch != null ->
+                  throw BranchWrites.createRefusal("CLONE");
+              case BranchStatement branchStatement -> executeBranchStatement(branchStatement);
               case CloneStatement clone -> {
                 restorer.cloneTables(clone);
                 yield OptionalLong.empty();
@@ -231,6 +260,35 @@ final class OperationExecutor {
                     : dmlExecutor.execute(dml, options.countsDeletedRows());
               }
             });
+  }
+
+  private OptionalLong executeBranchStatement(BranchStatement statement) {
+    if (branch != null) {
+      throw BranchWrites.createRefusal(
+          statement instanceof BranchStatement.RevertVersion
+              ? "REVERT VERSION"
+              : "a transaction that creates, drops or publishes a branch");
+    }
+    BranchExecutor branches =
+        new BranchExecutor(
+            workspace,
+            dependencies.resolver(),
+            dependencies.createBranchMonitor()::preparePublication);
+    return switch (statement) {
+      case BranchStatement.CreateBranch create -> {
+        branches.createBranch(create);
+        yield OptionalLong.empty();
+      }
+      case BranchStatement.DropBranch drop -> {
+        branches.dropBranch(drop);
+        yield OptionalLong.empty();
+      }
+      case BranchStatement.PublishBranch publish ->
+          OptionalLong.of(branches.publishBranch(publish));
+      case BranchStatement.RevertVersion(long version) ->
+          OptionalLong.of(
+              new VersionReverter(workspace, dependencies.resolver()).revertVersion(version));
+    };
   }
 
   /** Returns {@code table} with the columns that {@code unknown_columns=add} requires. */

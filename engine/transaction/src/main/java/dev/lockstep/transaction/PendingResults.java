@@ -11,13 +11,11 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
-import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.security.MessageDigest;
 import java.util.List;
@@ -147,43 +145,10 @@ final class PendingResults {
 
   /** The request that stored {@code result} may have had another token. */
   private void applyResult(PendingResult result) {
-    for (TableRead read : result.readSet().reads()) {
-      workspace.getRights().checkReadable(read.target().name().dataset());
-    }
-    for (Change change : result.changes()) {
-      checkWritable(change, workspace.getRights());
-      workspace.addDefinitionChange(change);
-    }
+    workspace.getRights().checkStoredChanges(result.changes(), result.readSet());
+    result.changes().forEach(workspace::addDefinitionChange);
     workspace.getReads().recordReadSet(result.readSet());
     result.cloneSourceIds().forEach(workspace.getReads()::recordCloneSource);
     workspace.setNow(result.now());
-  }
-
-  private static void checkWritable(Change change, DatasetRights rights) {
-    List<String> datasets =
-        switch (change) {
-          case Change.CreateDataset(String name) -> List.of(name);
-          case Change.DropDataset(String name) -> List.of(name);
-          case Change.CreateTable(var name, _, _) -> List.of(name.dataset());
-          case Change.EditPolicy edit -> {
-            rights.checkPolicyChange();
-            yield List.of(edit.dataset());
-          }
-          case Change.PutView view -> List.of(view.name().dataset());
-          case Change.SignView _ -> List.of(); // It follows from a change to one of its sources.
-          case Change.MovePosition move -> List.of(move.dataset());
-          case Change.DropView(var name) -> List.of(name.dataset());
-          case Change.RenameTable(var target, var newName) ->
-              List.of(target.name().dataset(), newName.dataset());
-          case Change.EditBranches _ ->
-              throw new LockstepException(
-                  ErrorCode.INVALID_REQUEST,
-                  "a query cannot see a pending statement on branches, or a pending REVERT; commit it first");
-          case Change.Maintenance _ ->
-              throw new LockstepException(
-                  ErrorCode.DATA_CORRUPTED, "a pending result holds a maintenance change");
-          case Change.OnTable onTable -> List.of(onTable.target().name().dataset());
-        };
-    datasets.forEach(rights::checkWritable);
   }
 }

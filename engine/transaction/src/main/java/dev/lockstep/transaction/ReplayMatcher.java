@@ -19,6 +19,9 @@ final class ReplayMatcher {
 
   static boolean matchesOutcome(
       CommitRequest request, KeyReusedException recorded, MonotonicClock clock) {
+    if (request.branch() != null) {
+      return false;
+    }
     List<Operation> operations =
         request.operations().stream().map(ReplayMatcher::toFormat3Operation).toList();
     if (operations.equals(request.operations())) {

@@ -3,6 +3,7 @@ package dev.lockstep.transaction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.transaction.ddl.TtlChoice;
 import java.nio.ByteBuffer;
@@ -56,9 +57,25 @@ public final class RequestFingerprints {
 
   public static Fingerprint compute(CommitRequest request) {
     Fingerprint writes = request.writesFingerprint();
-    return writes != null
-        ? writes
-        : compute(request.base(), request.message(), request.reads(), request.operations());
+    return addBranch(
+        writes != null
+            ? writes
+            : compute(request.base(), request.message(), request.reads(), request.operations()),
+        request.branch());
+  }
+
+  /** Returns the fingerprint of the same request on {@code branch}, which has the same tag. */
+  public static Fingerprint addBranch(Fingerprint fingerprint, @Nullable String branch) {
+    if (branch == null) {
+      return fingerprint;
+    }
+    long hash =
+        new RequestFingerprints()
+            .putFields("branch", Identifiers.normalize(branch))
+            .hasher
+            .hash()
+            .asLong();
+    return new Fingerprint(fingerprint.value() ^ (hash >>> (Long.SIZE - TAG_SHIFT)));
   }
 
   static Fingerprint compute(

@@ -14,12 +14,15 @@ import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.TableScan;
+import dev.lockstep.transaction.branch.BranchWrites;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.workspace.CatalogRead;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
@@ -51,6 +54,7 @@ public final class Transaction implements AutoCloseable {
   private String key;
   private boolean hasCallerKey;
   private final MemoryBudget.Lease packMemory;
+  private final @Nullable OpenBranch branch;
   private final Workspace workspace;
   private final OperationExecutor executor;
   private @Nullable Attempt attempt;
@@ -61,7 +65,9 @@ public final class Transaction implements AutoCloseable {
       Dependencies dependencies,
       Snapshot snapshot,
       DatasetRights rights,
-      @Nullable String clientAttemptId) {
+      @Nullable String clientAttemptId,
+      @Nullable OpenBranch branch) {
+    this.branch = branch;
     this.dependencies = dependencies;
     this.baseVersion = snapshot.getVersion();
     this.canCommit = clientAttemptId == null;
@@ -74,7 +80,7 @@ public final class Transaction implements AutoCloseable {
             dependencies.engine(),
             rights,
             OptionalLong.of(baseVersion),
-            () -> snapshot,
+            () -> branch == null ? snapshot : branch.snapshot(),
             () ->
                 clientAttemptId == null
                     ? dependencies.createStager(getAttempt().getStagingPrefix(), packMemory)
@@ -83,7 +89,8 @@ public final class Transaction implements AutoCloseable {
                         .withoutPacking(),
             Map.of());
     this.executor =
-        new OperationExecutor(dependencies, workspace, clientAttemptId, /* isPreview= */ true);
+        new OperationExecutor(
+            dependencies, workspace, clientAttemptId, branch, /* isPreview= */ true);
   }
 
   /**
@@ -286,7 +293,9 @@ public final class Transaction implements AutoCloseable {
       }
       RequestValidator.checkMessage(message);
       dependencies.resolver().pinHistory(baseVersion);
-      revalidateCatalogReads();
+      if (branch == null) {
+        revalidateCatalogReads();
+      }
       if (hasCallerKey) {
         attempt =
             dependencies
@@ -294,7 +303,14 @@ public final class Transaction implements AutoCloseable {
                 .assignFingerprint(getAttempt(), fingerprint, workspace.getNow());
       }
       ConflictRecording recording = hasCallerKey ? ConflictRecording.NONE : ConflictRecording.ALL;
-      return switch (dependencies.submit(getAttempt(), workspace, message, recording)) {
+      ChangeSet changeSet = workspace.toChangeSet(message);
+      return switch (dependencies.submit(
+          getAttempt(),
+          workspace,
+          branch == null
+              ? changeSet
+              : BranchWrites.wrapCommit(branch, changeSet, /* isBlind= */ false),
+          recording)) {
         case Outcome.Committed(long version) -> version;
         case Outcome.Refused(var code, String reason) -> throw new LockstepException(code, reason);
       };
@@ -323,6 +339,9 @@ public final class Transaction implements AutoCloseable {
   public void close() {
     ended = true;
     packMemory.close();
+    if (branch != null) {
+      branch.close();
+    }
     if (attempt != null) {
       attempt.close();
     }

@@ -8,6 +8,9 @@ import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.query.Cancellation;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.storage.ObjectStore;
+import dev.lockstep.transaction.branch.BranchMonitor;
+import dev.lockstep.transaction.branch.BranchResolver;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.workspace.DatasetRights;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,8 @@ public final class TransactionManager {
             engine,
             store,
             new ClientFileCache(),
-            new LookupKeys(engine, resolver, config.scheduler()));
+            new LookupKeys(engine, resolver, config.scheduler()),
+            new BranchResolver(resolver));
     this.schemaLoader = new SchemaLoader(resolver, config.scheduler(), schemaCache);
     this.retryQueues = new RetryQueues();
   }
@@ -89,7 +93,33 @@ public final class TransactionManager {
    */
   public Transaction begin(
       Snapshot snapshot, DatasetRights rights, @Nullable String clientAttemptId) {
-    return new Transaction(dependencies, snapshot, rights, clientAttemptId);
+    return begin(snapshot, rights, clientAttemptId, /* branchName= */ null);
+  }
+
+  /**
+   * Like the other overload, on the branch {@code branchName} of {@code snapshot} unless that is
+   * null.
+   */
+  public Transaction begin(
+      Snapshot snapshot,
+      DatasetRights rights,
+      @Nullable String clientAttemptId,
+      @Nullable String branchName) {
+    return new Transaction(
+        dependencies,
+        snapshot,
+        rights,
+        clientAttemptId,
+        branchName == null ? null : dependencies.openBranch(snapshot, branchName, rights));
+  }
+
+  /** Opens the branch {@code name} of {@code snapshot}, whose lease the caller holds. */
+  public OpenBranch openBranch(Snapshot snapshot, String name, DatasetRights rights) {
+    return dependencies.openBranch(snapshot, name, rights);
+  }
+
+  public BranchMonitor getBranchMonitor() {
+    return dependencies.createBranchMonitor();
   }
 
   /**

@@ -19,7 +19,11 @@ final class ShiftedSchedulers {
 
   static MaintenanceContext replaceMonotonicClock(
       MaintenanceContext context, MonotonicClock clock) {
-    return replaceScheduler(context, replaceMethod("getNanos", clock::getNanos));
+    return replaceScheduler(context, replaceMonotonicClock(clock));
+  }
+
+  static Scheduler replaceMonotonicClock(MonotonicClock clock) {
+    return replaceMethod("getNanos", clock::getNanos);
   }
 
   static MaintenanceContext replaceScheduler(MaintenanceContext context, Scheduler scheduler) {

@@ -25,8 +25,12 @@ import dev.lockstep.input.JsonRows;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.checkpoint.Checkpointer;
+import dev.lockstep.maintenance.cleanup.Collector;
+import dev.lockstep.maintenance.cleanup.OrphanScanner;
 import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.expiry.RowArchiver;
+import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
@@ -47,6 +51,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.assertj.core.api.AbstractStringAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -73,6 +78,10 @@ public final class TestWarehouse implements AutoCloseable {
           });
   private final InMemoryCatalog catalog = new InMemoryCatalog();
   private final MaintenanceMetrics maintenanceMetrics = new MaintenanceMetrics();
+  private final AtomicLong passedNanos = new AtomicLong();
+  private final Scheduler retentionScheduler =
+      ShiftedSchedulers.replaceMonotonicClock(
+          () -> SystemScheduler.INSTANCE.getNanos() + passedNanos.get());
   private final CommitService commitService;
   private final Retention retention;
   private final SnapshotResolver resolver;
@@ -96,7 +105,7 @@ public final class TestWarehouse implements AutoCloseable {
             store,
             commitService.getHeadTracker(),
             RetentionPolicy.DEFAULT,
-            SystemScheduler.INSTANCE);
+            retentionScheduler);
     resolver = startResolver(nodeCache);
     engine = new DuckDbQueryEngine(createQueryConfig("cache"), store);
     manager = createManager(resolver, store);
@@ -108,7 +117,7 @@ public final class TestWarehouse implements AutoCloseable {
   }
 
   public SnapshotResolver startResolver(NodeReader reader) {
-    return SnapshotResolver.start(retention, commitService, reader, SystemScheduler.INSTANCE);
+    return SnapshotResolver.start(retention, commitService, reader, retentionScheduler);
   }
 
   /** Creates the write path of another node, which has its own caches and queues. */
@@ -190,6 +199,24 @@ public final class TestWarehouse implements AutoCloseable {
     assertThat(compactor.listFailingTableIds()).isEmpty();
   }
 
+  /** Lets all versions that nothing holds expire, deletes their objects, and verifies the rest. */
+  public void expireVersions() {
+    MaintenanceContext context =
+        ShiftedSchedulers.replaceScheduler(createMaintenanceContext(), retentionScheduler);
+    Checkpointer checkpointer = new Checkpointer(context, maintenanceMetrics);
+    Duration interval = RetentionPolicy.DEFAULT.getRotationInterval();
+    for (long step = RetentionPolicy.DEFAULT.period().multipliedBy(3).dividedBy(interval);
+        step > 0;
+        step--) {
+      retention.rotateIfDue();
+      passedNanos.addAndGet(interval.toNanos());
+      checkpointer.runStep();
+      new Collector(context, maintenanceMetrics).runStep();
+    }
+    new OrphanScanner(context, maintenanceMetrics).scan(/* dryRun= */ false);
+    assertThat(Verifier.verifyWarehouse(context, _ -> {}).problems()).isEmpty();
+  }
+
   /** Returns how many deletion vectors the compactors of this warehouse have committed. */
   public long countDeletionVectors() {
     return maintenanceMetrics.deletionVectorCount.sum();
@@ -228,7 +255,7 @@ public final class TestWarehouse implements AutoCloseable {
     return commitService.getHeadTracker().readLatest().version();
   }
 
-  /** Nothing expires in a test, so the snapshot outlives its lease. */
+  /** Only {@link #expireVersions} expires anything, so the snapshot outlives its lease. */
   public Snapshot getSnapshot(long version) {
     try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(version))) {
       return lease.getSnapshot();
@@ -244,6 +271,40 @@ public final class TestWarehouse implements AutoCloseable {
     return commit(
         BaseVersion.OMITTED,
         Arrays.stream(statements).map(Operation.Sql::of).toArray(Operation[]::new));
+  }
+
+  public long executeOnBranch(String branch, String... statements) {
+    return commitToBranch(
+        branch, Arrays.stream(statements).map(Operation.Sql::of).toArray(Operation[]::new));
+  }
+
+  public long commitToBranch(String branch, Operation... operations) {
+    return manager
+        .commit(
+            createRequest(BaseVersion.LATEST, List.of(), DatasetRights.ALL, operations)
+                .withBranch(branch))
+        .version();
+  }
+
+  public Transaction beginOnBranch(String branch) {
+    return manager.begin(getSnapshot(getLatestVersion()), DatasetRights.ALL, null, branch);
+  }
+
+  public List<String> queryBranch(String branch, String sql) {
+    try (Transaction transaction = beginOnBranch(branch)) {
+      return query(transaction.getQueryContext(), sql);
+    }
+  }
+
+  /** Executes one statement, and returns its row count. */
+  public long executeAndCount(String statement) {
+    return manager
+        .commit(
+            createRequest(
+                BaseVersion.LATEST, List.of(), DatasetRights.ALL, Operation.Sql.of(statement)))
+        .rowCounts()
+        .getFirst()
+        .orElseThrow();
   }
 
   public long commit(BaseVersion base, Operation... operations) {

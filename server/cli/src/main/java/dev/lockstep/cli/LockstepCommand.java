@@ -1,6 +1,7 @@
 package dev.lockstep.cli;
 
 import dev.lockstep.cli.client.BackupCommand;
+import dev.lockstep.cli.client.BranchCommand;
 import dev.lockstep.cli.client.CancelCommand;
 import dev.lockstep.cli.client.CommitCommand;
 import dev.lockstep.cli.client.DatasetsCommand;
@@ -69,6 +70,7 @@ public final class LockstepCommand {
           DiffCommand.class,
           RestoreCommand.class,
           TagCommand.class,
+          BranchCommand.class,
           PositionCommand.class,
           RetentionCommand.class,
           TokenCommand.class,

@@ -10,14 +10,17 @@ import dev.lockstep.cluster.membership.Duty;
 import dev.lockstep.cluster.membership.Member;
 import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
+import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.maintenance.MaintenanceDuties;
 import dev.lockstep.maintenance.MergeHelper;
+import dev.lockstep.transaction.branch.BranchMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -137,5 +140,16 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
 
   private boolean isSelf(Optional<Member> member) {
     return member.filter(membership.getSelf()::equals).isPresent();
+  }
+
+  /**
+   * The collector checks the branches. It drops one only when every clock has passed its expiry.
+   */
+  void startBranchChecks(Maintenance maintenance, BranchMonitor monitor, CommitService commits) {
+    maintenance.startTask(
+        "branch check",
+        BranchMonitor.STEP_INTERVAL,
+        this::isCollector,
+        () -> monitor.runStep(commits.getEarliestClockTime()));
   }
 }

@@ -289,6 +289,7 @@ final class NodeAssembly {
     }
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
     Maintenance maintenance = startMaintenance(commits, retention, resolver, duties);
+    duties.startBranchChecks(maintenance, transactions.getBranchMonitor(), commits);
     RemoteMergeHelper.registerHandler(rpcServer, maintenance.getMergeHelper());
     Admission admission =
         new Admission(

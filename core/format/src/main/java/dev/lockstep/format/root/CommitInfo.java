@@ -20,9 +20,15 @@ public record CommitInfo(
     boolean maintenance,
     List<TableName> changedTables) {
   public static final String DISCARD_MESSAGE = "discarded by a catalog restore";
+  public static final String ROW_EXPIRY_MESSAGE = "expire rows";
 
   public CommitInfo {
     changedTables = List.copyOf(changedTables);
+  }
+
+  /** Returns whether this is a commit by which a TTL has deleted rows. */
+  public boolean isRowExpiry() {
+    return message.equals(ROW_EXPIRY_MESSAGE);
   }
 
   /** Returns whether this is the placeholder for a commit that a catalog restore discarded. */

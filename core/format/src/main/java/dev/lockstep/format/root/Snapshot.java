@@ -80,6 +80,12 @@ public final class Snapshot {
         layerReader, getVersion() + 1, baseVersion, layerRoot, true, _ -> null, _ -> {}, () -> {});
   }
 
+  /** Returns this provisional snapshot of a branch, as it is read at {@code branchVersion}. */
+  public Snapshot withBaseVersion(long branchVersion) {
+    return new Snapshot(
+        reader, version, branchVersion, root, provisional, hints, observer, rootObserver);
+  }
+
   /**
    * Returns this snapshot with a shortcut past the root manifest. Given a normalized name, {@code
    * datasetHints} returns that dataset exactly as it is at this version, or null if it does not

@@ -15,6 +15,7 @@ import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Snapshot;
@@ -61,7 +62,7 @@ public final class RowExpirer {
   /** The delay before a new TTL is noticed. */
   public static final Duration STEP_INTERVAL = Duration.ofSeconds(10);
 
-  public static final String MESSAGE = "expire rows";
+  public static final String MESSAGE = CommitInfo.ROW_EXPIRY_MESSAGE;
   private static final Logger LOG = LoggerFactory.getLogger(RowExpirer.class);
   private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(30);
   private static final Duration MAX_SILENT_DELAY = Duration.ofMinutes(5);

@@ -224,8 +224,8 @@ final class ScanSources {
     return "(FROM " + registerScan(openScan(request), request.columns()) + ")";
   }
 
-  String renderChangeScan(Table table, Table other) {
-    ScanRequest request = ScanRequest.of(table, table.getSchema().columns(), Filter.all());
+  String renderChangeScan(Table table, Table other, Filter filter) {
+    ScanRequest request = ScanRequest.of(table, table.getSchema().columns(), filter);
     Scan scan =
         resolver
             .authorizeUnrestricted(table)

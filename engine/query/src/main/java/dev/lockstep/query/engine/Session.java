@@ -84,8 +84,8 @@ final class Session implements InternalSession {
   }
 
   @Override
-  public String bindChangedRows(Table table, Table other) {
-    return sources.renderChangeScan(table, other);
+  public String bindChangedRows(Table table, Table other, Filter filter) {
+    return sources.renderChangeScan(table, other, filter);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lockstep.scan.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -54,8 +55,13 @@ public final class ChangeScan implements RowExclusion {
   /** Opens the rows of {@code view} that {@code other} lacks. It reads both file indexes. */
   public static Scan openScan(
       ScanContext context, TableView view, TableView other, ScanRequest request) {
-    Map<EntryKey, ScanEntry> entries = indexEntries(view);
-    Map<EntryKey, ScanEntry> otherEntries = indexEntries(other);
+    // A row that fails the filter can replace one of its key that passes it.
+    Filter filter =
+        view.getSchema().hasPrimaryKey()
+            ? request.filter().restrictTo(view.getSchema().primaryKey())
+            : request.filter();
+    Map<EntryKey, ScanEntry> entries = indexEntries(view, filter);
+    Map<EntryKey, ScanEntry> otherEntries = indexEntries(other, filter);
     List<ScanEntry> unsharedEntries =
         Sets.symmetricDifference(entries.keySet(), otherEntries.keySet()).stream()
             .map(
@@ -87,9 +93,15 @@ public final class ChangeScan implements RowExclusion {
     return scan;
   }
 
-  private static Map<EntryKey, ScanEntry> indexEntries(TableView view) {
+  private static Map<EntryKey, ScanEntry> indexEntries(TableView view, Filter filter) {
     Map<EntryKey, ScanEntry> entries = new LinkedHashMap<>();
-    view.visitEntries(_ -> true, entry -> entries.put(EntryKey.of(entry), entry));
+    view.visitEntries(
+        subtree -> filter.mayMatch(subtree.summary().bounds()),
+        entry -> {
+          if (entry.getEntry().content().mayMatch(filter)) {
+            entries.put(EntryKey.of(entry), entry);
+          }
+        });
     return entries;
   }
 

@@ -174,7 +174,7 @@ public final class Translator {
     List<Expression> outputs = List.of();
     if (cursor.isAtAny(DmlParser.KEYWORDS)) {
       output.append(new DmlParser(cursor, context, scope).readStatement());
-    } else if (cursor.isAtAny(Set.of("create", "alter", "drop", "truncate"))) {
+    } else if (cursor.isAtAny(Set.of("create", "alter", "drop", "truncate", "publish", "revert"))) {
       output.append(new DdlParser(cursor, context, viewTemplate).readStatement());
     } else {
       Query query = queries.readQuery(scope);

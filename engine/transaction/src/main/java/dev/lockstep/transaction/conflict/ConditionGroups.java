@@ -8,14 +8,14 @@ import java.util.function.ToIntFunction;
  * Divides conditions among statements. DuckDB plans each subquery and each long IN list as a join.
  * Its time grows with the third or fourth power of their number, and a few hundred crash it.
  */
-final class ConditionGroups {
+public final class ConditionGroups {
   private static final int MAX_JOIN_COUNT = 16;
   private static final int MAX_CONDITION_COUNT = 1024;
 
   private ConditionGroups() {}
 
   /** Returns consecutive, non-empty groups. A condition with too many joins is its own group. */
-  static <T> List<List<T>> splitConditions(List<T> conditions, ToIntFunction<T> countJoins) {
+  public static <T> List<List<T>> splitConditions(List<T> conditions, ToIntFunction<T> countJoins) {
     List<List<T>> groups = new ArrayList<>();
     int groupJoinCount = 0;
     for (T condition : conditions) {

@@ -48,6 +48,10 @@ final class DdlParser {
     return switch (kind) {
       case CREATE_POLICY -> PolicyStatements.parseCreate(cursor);
       case DROP_POLICY -> PolicyStatements.parseDrop(cursor);
+      case CREATE_BRANCH -> BranchParser.parseCreate(cursor);
+      case DROP_BRANCH -> BranchParser.parseDrop(cursor);
+      case PUBLISH_BRANCH -> BranchParser.parsePublish(cursor);
+      case REVERT_VERSION -> BranchParser.parseRevert(cursor);
       case CREATE_SCHEMA -> parseCreateSchema();
       case DROP_SCHEMA -> parseDropSchema();
       case CREATE_TABLE -> parseCreateTable();

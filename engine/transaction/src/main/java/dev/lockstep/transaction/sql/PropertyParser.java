@@ -38,7 +38,7 @@ final class PropertyParser {
     return parseInterval(cursor, EXPECTED_SYNTAX, MaxFuture::new);
   }
 
-  private static <T> T parseInterval(
+  static <T> T parseInterval(
       TokenCursor cursor, String expectedSyntax, BiFunction<Integer, Ttl.Unit, T> factory) {
     if (!cursor.accept("INTERVAL")) {
       throw cursor.createSyntaxError(expectedSyntax);

@@ -1,4 +1,5 @@
 package dev.lockstep.transaction.sql;
 
 /** A parsed statement that changes a schema or rows. */
-public sealed interface Statement permits CloneStatement, DdlStatement, DmlStatement {}
+public sealed interface Statement
+    permits BranchStatement, CloneStatement, DdlStatement, DmlStatement {}

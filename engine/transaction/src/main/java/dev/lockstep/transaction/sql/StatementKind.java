@@ -30,6 +30,11 @@ public enum StatementKind {
   DROP_MATERIALIZED_VIEW,
   CREATE_POLICY,
   DROP_POLICY,
+  CREATE_BRANCH,
+  DROP_BRANCH,
+  PUBLISH_BRANCH,
+  REVERT_VERSION,
+
   /** Anything else, savepoints included. */
   UNSUPPORTED;
 
@@ -42,7 +47,13 @@ public enum StatementKind {
       case CREATE_MATERIALIZED_VIEW, DROP_MATERIALIZED_VIEW -> true;
       case CREATE_TABLE, ALTER_TABLE, DROP_TABLE -> true;
       case CREATE_POLICY, DROP_POLICY -> true;
+      case CREATE_BRANCH, DROP_BRANCH, PUBLISH_BRANCH, REVERT_VERSION -> true;
     };
+  }
+
+  /** Returns whether the statement names its branch, so that the session's branch is irrelevant. */
+  public boolean managesBranch() {
+    return this == CREATE_BRANCH || this == DROP_BRANCH || this == PUBLISH_BRANCH;
   }
 
   /** Returns the leading keywords, such as {@code CREATE TABLE}. */

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.query.AccessPolicy;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -74,6 +77,40 @@ public record DatasetRights(
                 && readPolicy.canRead(Identifiers.normalize(requireNonNull(subject.group(2)))))
         ? reason
         : "the commit with this key was refused; the reason needs the right to read its dataset";
+  }
+
+  /** Checks the rights for stored changes and their reads, which another token may have made. */
+  public void checkStoredChanges(List<Change> changes, ReadSet readSet) {
+    readSet.reads().forEach(read -> checkReadable(read.target().name().dataset()));
+    changes.forEach(this::checkChange);
+  }
+
+  private void checkChange(Change change) {
+    List<String> datasets =
+        switch (change) {
+          case Change.CreateDataset(String name) -> List.of(name);
+          case Change.DropDataset(String name) -> List.of(name);
+          case Change.CreateTable(var name, _, _) -> List.of(name.dataset());
+          case Change.EditPolicy edit -> {
+            checkPolicyChange();
+            yield List.of(edit.dataset());
+          }
+          case Change.PutView view -> List.of(view.name().dataset());
+          case Change.SignView _ -> List.of(); // It follows from a change to one of its sources.
+          case Change.MovePosition move -> List.of(move.dataset());
+          case Change.DropView(var name) -> List.of(name.dataset());
+          case Change.RenameTable(var target, var newName) ->
+              List.of(target.name().dataset(), newName.dataset());
+          case Change.EditBranches _ ->
+              throw new LockstepException(
+                  ErrorCode.INVALID_REQUEST,
+                  "a statement on branches, or a REVERT, cannot be part of a transaction with a later query; commit it by itself");
+          case Change.Maintenance _ ->
+              throw new LockstepException(
+                  ErrorCode.DATA_CORRUPTED, "a stored change set holds a maintenance change");
+          case Change.OnTable onTable -> List.of(onTable.target().name().dataset());
+        };
+    datasets.forEach(this::checkWritable);
   }
 
   private static void checkRight(boolean isGranted, String action, String dataset) {

@@ -1,6 +1,8 @@
 package dev.lockstep.transaction.workspace;
 
+import com.google.common.collect.Iterables;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.PendingVersion;
 import dev.lockstep.format.change.ReadSet;
@@ -102,6 +104,34 @@ public final class ReadTracker {
   public void recordQuery(List<TableScan> scans) {
     recordScans(scans);
     scans.forEach(scan -> recordSchema(scan.table().getName()));
+  }
+
+  /**
+   * Returns the change set that equals {@code commits}, each of which has read {@code base} with
+   * the changes of the earlier ones.
+   */
+  public static ChangeSet mergeCommits(List<ChangeSet> commits, Snapshot base) {
+    ReadTracker reads = new ReadTracker(/* hasNumericBase= */ true);
+    commits.forEach(commit -> reads.recordReadSet(commit.readSet()));
+    List<Change> changes = commits.stream().flatMap(commit -> commit.changes().stream()).toList();
+    // A delete of an archive's groups records no read, but must not remove later ones either.
+    for (Change.WriteRows write : Iterables.filter(changes, Change.WriteRows.class)) {
+      write
+          .contents()
+          .forEach(
+              content ->
+                  content
+                      .findPredicate()
+                      .ifPresent(
+                          predicate -> reads.getReads(write.target()).predicates.add(predicate)));
+    }
+    return new ChangeSet(
+        changes,
+        new ReadSet(
+            base.getVersion(),
+            reads.listReads(changes),
+            reads.listDefinitionReads(changes, () -> base)),
+        /* message= */ "");
   }
 
   /** Records what an earlier execution on the same base version has read. */

@@ -69,6 +69,16 @@ public final class TableSession implements AutoCloseable {
     this.storedTable = workspace.getSnapshot().getTable(table.name());
   }
 
+  /** Returns the engine's session, for trusted SQL whose caller records what it reads. */
+  public InternalSession getUnobservedSession() {
+    return session;
+  }
+
+  /** Returns a filter on {@code columns} that every row of {@code relation} satisfies. */
+  public Filter computeFilter(String relation, List<Column> columns) {
+    return ValueFilters.computeFilter(session, relation, columns).filter();
+  }
+
   public BoundTable getTable() {
     return table;
   }

@@ -84,6 +84,7 @@ public final class Workspace {
   private @Nullable Stager stager;
   private Instant now;
   private long skippedRowCount;
+  private OptionalLong keptRowCount = OptionalLong.empty();
   private boolean isNowVolatile;
 
   /** Whether an operation since the last rollback has failed without recording its reads. */
@@ -359,6 +360,16 @@ public final class Workspace {
     }
   }
 
+  /** Records the new rows that a publication has left unchanged. */
+  public void recordKeptRows(long rowCount) {
+    keptRowCount = OptionalLong.of(rowCount);
+  }
+
+  /** Returns empty unless the changes publish a branch. */
+  public OptionalLong findKeptRowCount() {
+    return keptRowCount;
+  }
+
   public void recordSkippedRows(long rowCount) {
     skippedRowCount += rowCount;
   }
@@ -456,6 +467,11 @@ public final class Workspace {
   /** Declares that the current operation has recorded every read that {@code failure} reveals. */
   public void markReadsRecorded(RuntimeException failure) {
     recordedFailure = failure;
+  }
+
+  /** Returns the changes after the first {@code changeCount}. */
+  public List<Change> listChangesAfter(int changeCount) {
+    return List.copyOf(changes.subList(changeCount, changes.size()));
   }
 
   public int getChangeCount() {

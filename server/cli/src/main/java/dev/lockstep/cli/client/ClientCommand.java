@@ -88,6 +88,9 @@ abstract class ClientCommand implements Callable<Integer> {
                   : "")
               + (response.has("unreached_archives")
                   ? "; expired rows were not deleted from: " + response.path("unreached_archives")
+                  : "")
+              + (response.has("kept_row_count")
+                  ? "; new rows kept: " + response.path("kept_row_count")
                   : ""));
     } else {
       printObject(response);

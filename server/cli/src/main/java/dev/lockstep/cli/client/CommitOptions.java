@@ -38,6 +38,9 @@ final class CommitOptions {
               + " With 'latest', the last writer wins.")
   private @Nullable JsonNode baseVersion;
 
+  @Option(names = "--branch", paramLabel = "NAME", description = "Read and change this branch.")
+  private @Nullable String branch;
+
   /** An HTTP header would alter other characters, and so map different keys to one. */
   static final class KeyConverter implements ITypeConverter<String> {
     @Override
@@ -69,9 +72,13 @@ final class CommitOptions {
     return baseVersion != null;
   }
 
+  ObjectNode addBranch(ObjectNode request) {
+    return branch == null ? request : request.put("branch", branch);
+  }
+
   /** Returns a commit request with no operations yet. */
   ObjectNode createRequest() {
-    ObjectNode request = ApiClient.JSON.createObjectNode().put("message", message);
+    ObjectNode request = addBranch(ApiClient.JSON.createObjectNode()).put("message", message);
     return baseVersion == null
         ? request.put("base_version", LATEST)
         : request.set("base_version", baseVersion);

@@ -71,7 +71,7 @@ public final class SqlCommand extends ClientCommand {
         batch.statements().forEach(sql -> operations.addObject().put("op", "sql").put("sql", sql));
         printCommit(commit.sendRequest(client, request));
       } else {
-        ObjectNode request = selector.toJson();
+        ObjectNode request = commit.addBranch(selector.toJson());
         ArrayNode statements = request.putArray("statements");
         batch.statements().forEach(sql -> statements.addObject().put("sql", sql));
         for (JsonNode result : client.send("POST", "/v1/query", request).path("results")) {

@@ -128,6 +128,7 @@ final class CommitApi {
     result
         .unreachedArchives()
         .forEach(view -> response.withArray("unreached_archives").add(view.toString()));
+    result.keptRowCount().ifPresent(rowCount -> response.put("kept_row_count", rowCount));
     return response;
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitFields {
   private BaseVersion base = BaseVersion.OMITTED;
   private String message = "";
+  private @Nullable String branch;
   private @Nullable String attempt;
   private @Nullable String contentDigest;
   private boolean comparesOnlyOperations;
@@ -47,7 +48,8 @@ final class CommitFields {
     parts.checkAllOpened();
     CommitRequest request =
         new CommitRequest(
-            key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt);
+                key, base, message, boundOperations, reads, principal.getDatasetRights(), attempt)
+            .withBranch(branch);
     if (isPending) {
       request.checkPreview();
     }
@@ -68,6 +70,7 @@ final class CommitFields {
     switch (name) {
       case "base_version" -> base = readBaseVersion(reader);
       case "message" -> message = reader.readString();
+      case "branch" -> branch = reader.readString();
       case "attempt" -> attempt = reader.readString();
       case "content_digest" -> contentDigest = reader.readString();
       case "compare" -> {

@@ -29,6 +29,7 @@ import dev.lockstep.server.json.JsonValues;
 import dev.lockstep.server.query.Caller;
 import dev.lockstep.server.service.Limits;
 import dev.lockstep.server.service.WriteTimeouts;
+import dev.lockstep.transaction.branch.OpenBranch;
 import dev.lockstep.transaction.history.CommitLog;
 import dev.lockstep.transaction.history.RelationDiff;
 import dev.lockstep.transaction.history.RowDiff;
@@ -246,8 +247,18 @@ final class HistoryApi {
         new TableName(exchange.getPathParameter("dataset"), exchange.getPathParameter("table"));
     exchange.getPrincipal().grants().checkRead(name.dataset());
     VersionSelector selector = selectVersion(exchange, "version");
-    try (var opened = services.snapshots().openSnapshot(selector, List.of(name.dataset()))) {
-      Table table = opened.snapshot().getTable(name);
+    String branchName = exchange.findQueryParameter("branch").orElse(null);
+    try (var opened = services.snapshots().openSnapshot(selector, List.of(name.dataset()));
+        OpenBranch branch =
+            branchName == null
+                ? null
+                : services
+                    .transactions()
+                    .openBranch(
+                        opened.snapshot(),
+                        branchName,
+                        exchange.getPrincipal().getDatasetRights())) {
+      Table table = (branch == null ? opened.snapshot() : branch.snapshot()).getTable(name);
       TableSchema schema = table.getSchema();
       ObjectNode body =
           Json.createObject()

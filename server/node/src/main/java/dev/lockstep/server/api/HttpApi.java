@@ -16,6 +16,7 @@ public final class HttpApi {
             new IntentApi(services).getRoutes(),
             new RetentionApi(services).getRoutes(),
             new HistoryApi(services).getRoutes(),
+            new BranchApi(services).getRoutes(),
             new BackupApi(services.backups()).getRoutes(),
             new UsageApi(services).getRoutes(),
             ConsoleFiles.createRoutes(),

@@ -65,6 +65,8 @@ final class QueryApi {
     Optional<CommitFields> pending = fields.findPending();
     if (pending.isPresent()) {
       queryPendingWrites(exchange, caller, fields, pending.get());
+    } else if (fields.findBranch().isPresent()) {
+      queryBranch(exchange, caller, fields, selector, fields.findBranch().get());
     } else {
       sendPage(
           exchange,
@@ -72,6 +74,31 @@ final class QueryApi {
           fields,
           new ReadSource.Selected(selector));
     }
+  }
+
+  /**
+   * Like a transaction's own writes, a branch is read on this node, apart from all shared results.
+   */
+  private void queryBranch(
+      Exchange exchange, Caller caller, QueryFields fields, VersionSelector selector, String branch)
+      throws IOException {
+    exchange.getPrincipal().grants().checkUnrestricted("a branch");
+    services
+        .resolver()
+        .runRead(
+            selector,
+            snapshot -> {
+              try (Transaction transaction =
+                  services
+                      .transactions()
+                      .begin(
+                          snapshot,
+                          exchange.getPrincipal().getDatasetRights(),
+                          /* clientAttemptId= */ null,
+                          branch)) {
+                sendPage(exchange, caller, fields, new ReadSource.Uncommitted(transaction));
+              }
+            });
   }
 
   private void queryPendingWrites(
@@ -97,14 +124,25 @@ final class QueryApi {
         writes.base() instanceof BaseVersion.Numbered(long version)
             ? new VersionSelector.Exact(version)
             : new VersionSelector.Latest();
-    if (writes.operations().isEmpty()) {
+    String branch = writes.branch() != null ? writes.branch() : fields.findBranch().orElse(null);
+    if (!fields.findBranch().map(name -> name.equals(branch)).orElse(true)) {
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST, "\"branch\" differs from the branch of \"pending\"");
+    }
+    if (branch != null) {
+      principal.grants().checkUnrestricted("a branch");
+    }
+    if (writes.operations().isEmpty() && branch == null) {
       sendPage(exchange, caller, fields, new ReadSource.Selected(base));
       return;
     }
     try {
       services
           .resolver()
-          .runRead(base, snapshot -> sendPendingPage(exchange, caller, fields, writes, snapshot));
+          .runRead(
+              base,
+              snapshot ->
+                  sendPendingPage(exchange, caller, fields, writes.withBranch(branch), snapshot));
     } catch (LockstepException e) {
       if (attemptId != null && e.getCode() == ErrorCode.DATA_CORRUPTED) {
         // Cleanup deletes the files of an attempt that was discarded during the query.
@@ -128,7 +166,9 @@ final class QueryApi {
       Exchange exchange, Caller caller, QueryFields fields, CommitRequest writes, Snapshot snapshot)
       throws IOException {
     try (Transaction transaction =
-        services.transactions().begin(snapshot, writes.rights(), writes.clientAttemptId())) {
+        services
+            .transactions()
+            .begin(snapshot, writes.rights(), writes.clientAttemptId(), writes.branch())) {
       var _ =
           services
               .statements()

@@ -25,6 +25,7 @@ final class QueryFields {
   private final StatementFields shorthand = new StatementFields();
   private List<SqlStatement> statements = List.of();
   private @Nullable String dataset;
+  private @Nullable String branch;
   private @Nullable Duration timeout;
   private @Nullable Duration maxStaleness;
   private @Nullable CommitFields pending;
@@ -70,6 +71,10 @@ final class QueryFields {
         statements, source, format, dataset, timeout, ExpectedSchemas.NONE, /* now= */ null);
   }
 
+  Optional<String> findBranch() {
+    return Optional.ofNullable(branch);
+  }
+
   Optional<CommitFields> findPending() {
     return Optional.ofNullable(pending);
   }
@@ -79,6 +84,7 @@ final class QueryFields {
       case "statements" ->
           statements = reader.readList(Limits.MAX_STATEMENTS, QueryFields::readStatement);
       case "sql", "parameters" -> shorthand.readField(name, reader);
+      case "branch" -> branch = reader.readString();
       case "dataset" -> dataset = reader.readString();
       case "timeout_ms" -> timeout = Duration.ofMillis(reader.readNonNegativeLong());
       case "max_staleness_ms" -> maxStaleness = Duration.ofMillis(reader.readNonNegativeLong());

@@ -98,6 +98,7 @@ paths:
                 properties:
                   version: {type: integer}
                   replayed: {type: boolean}
+                  kept_row_count: {type: integer, description: "The new rows that PUBLISH BRANCH has left unchanged. Absent in a replay."}
                   skipped_row_count: {type: integer, description: "The rows that a MAX FUTURE has excluded. Absent if none, and in a replay."}
                   unreached_archives: {type: array, items: {type: string}, description: "The materialized views whose expired rows a delete has left, because it tests a column that is not their key. Absent if none, and in a replay."}
         default: {$ref: "#/components/responses/Error"}
@@ -252,6 +253,23 @@ paths:
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
         "200": {$ref: "#/components/responses/Pin"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/branches:
+    get:
+      operationId: listBranches
+      summary: List the branches, and check each against the latest version.
+      responses:
+        "200":
+          description: The branches, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, branches]
+                additionalProperties: false
+                properties:
+                  version: {type: integer}
+                  branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tags:
     get:
@@ -500,6 +518,7 @@ paths:
         - {name: dataset, in: path, required: true, schema: {type: string}}
         - {name: table, in: path, required: true, schema: {type: string}}
         - {name: version, in: query, schema: {type: integer}}
+        - {name: branch, in: query, schema: {type: string}}
       responses:
         "200":
           description: The table at the given or the latest version.
@@ -1037,6 +1056,7 @@ components:
       properties:
         statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
         dataset: {type: string, description: Resolves unqualified table names.}
+        branch: {type: string, description: Reads this branch as the selected version has it.}
         timeout_ms: {type: integer, description: For each statement.}
         max_staleness_ms: {type: integer, description: "How old a version to accept if the latest cannot be confirmed. The default is the token's, which a tenant can only lower."}
         pending:
@@ -1100,6 +1120,7 @@ components:
       properties:
         base_version: {oneOf: [{type: integer}, {const: latest}]}
         message: {type: string}
+        branch: {type: string, description: Commits to this branch.}
         attempt: {type: string, description: The attempt under which `files` were uploaded.}
         compare: {const: operations, description: A retry must repeat only `operations`.}
         content_digest: {type: string, description: A hash of the writes. A retry must repeat only this field.}
@@ -1155,6 +1176,28 @@ components:
             endpoints: {type: array, items: {type: string}}
             region: {type: string}
             kms_key_id: {type: [string, "null"]}
+    Branch:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        base_version: {type: integer}
+        created_at: {type: string, format: date-time}
+        age_seconds: {type: integer}
+        expires_at: {type: string, format: date-time}
+        commit_count: {type: integer}
+        new_row_count: {type: integer, description: "Rows that were added since the base and match its conditions. Only KEEP NEW ROWS accepts them."}
+        conflict: {type: [string, "null"], description: Why even KEEP NEW ROWS would be refused now.}
+        tables:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              table: {type: string}
+              written_row_count: {type: integer}
+              delete_count: {type: integer, description: Conditions and files of deleted rows.}
+              changes_definition: {type: boolean}
     Tag:
       type: object
       required: [tag, version]

@@ -424,7 +424,9 @@ final class QueryProtocol {
       return switch (portal.getCommand()) {
         case Command.Empty _ -> () -> writer.sendEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
         case Command.Query _
-            when block.getState() == TransactionBlock.State.IDLE && maxRowCount == Long.MAX_VALUE ->
+            when block.getState() == TransactionBlock.State.IDLE
+                && maxRowCount == Long.MAX_VALUE
+                && block.findBranch().isEmpty() ->
             createCompletion("SELECT " + portal.runRouted(queries, sendsDescription));
         case Command.WithRows command -> {
           long rowCount = portal.fetchRows(command, queries, maxRowCount, sendsDescription);

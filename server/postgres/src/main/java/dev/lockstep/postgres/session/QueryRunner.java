@@ -36,6 +36,7 @@ import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
 import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.sql.postgres.Translation;
+import dev.lockstep.transaction.branch.OpenBranch;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -254,7 +255,7 @@ final class QueryRunner {
       Dialect.Statement statement, VersionSelector selector, Cancellation cancellation) {
     try (LazyContext context =
         new LazyContext(block.mergeSelector(selector), statement, cancellation)) {
-      return dialect.translate(statement, context.get()).sessionInputs();
+      return dialect.translate(statement, context.getOnBranch()).sessionInputs();
     } catch (DialectException | PostgresException | LockstepException _) {
       // Its execution reports the error, unless it is a replay.
       return EnumSet.allOf(SessionInput.class);
@@ -305,6 +306,16 @@ final class QueryRunner {
       Supplier<List<TableScan>> scans =
           () -> services.engine().listScans(context, translation.sql(), List.of());
       OptionalLong committedVersion = block.findVersionOfVolatileRows(scans);
+      if (block.findBranch().isPresent()) {
+        // No routed read is recorded, which would tell whether the query has used now().
+        block.markStartTimeRead();
+        if (committedVersion.isPresent()) {
+          throw KeyedWrites.createCommittedError(
+              settings.getValue(Setting.IDEMPOTENCY_KEY),
+              committedVersion.getAsLong(),
+              "on a branch, a query cannot read the volatile values that the first run wrote");
+        }
+      }
       if (committedVersion.isEmpty()) {
         return openPage(translation, source, ExpectedSchemas.NONE, cancellation);
       }
@@ -443,7 +454,11 @@ final class QueryRunner {
     VersionSelector selector = replayVersion.orElse(block.mergeSelector(statement.getSelector()));
     try (LazyContext context =
         new LazyContext(selector, createStatement(statement.getSql(), List.of()), cancellation)) {
-      return describer.apply(context.get());
+      return describer.apply(
+          statement.getCommand() instanceof Command.SystemQuery(CatalogQuery query)
+                  && query.onlyAssignsSettings()
+              ? context.get()
+              : context.getOnBranch());
     }
   }
 
@@ -467,6 +482,7 @@ final class QueryRunner {
     private final Dialect.Statement statement;
     private final Cancellation cancellation;
     private @Nullable OpenSnapshot opened;
+    private @Nullable OpenBranch branch;
     private int pageCount;
 
     LazyContext(VersionSelector selector, Dialect.Statement statement, Cancellation cancellation) {
@@ -490,6 +506,23 @@ final class QueryRunner {
           cancellation);
     }
 
+    /** Like {@link #get}, on the session's branch if it has one. Call it once. */
+    QueryContext getOnBranch() {
+      QueryContext context = get();
+      String name = block.findBranch().orElse(null);
+      if (name == null) {
+        return context;
+      }
+      branch =
+          services
+              .transactions()
+              .openBranch(
+                  context.snapshot(),
+                  name,
+                  principal.getDatasetRights().withReadPolicy(context.accessPolicy()));
+      return context.toBuilder().setSnapshot(branch.snapshot()).build();
+    }
+
     /** A retry reads the version that its translation has seen, so its schemas match. */
     ReadSource getReadSource() {
       boolean isRetry = pageCount++ > 0;
@@ -504,6 +537,9 @@ final class QueryRunner {
 
     @Override
     public void close() {
+      if (branch != null) {
+        branch.close();
+      }
       if (opened != null) {
         opened.close();
       }

@@ -26,6 +26,7 @@ enum Setting {
   MIN_VERSION("lockstep.min_version", "", Syntax.VERSION),
   TAG("lockstep.tag", "", Syntax.TEXT),
   TIMESTAMP("lockstep.timestamp", "", Syntax.TIMESTAMP),
+  BRANCH("lockstep.branch", "", Syntax.TEXT),
   MAX_STALENESS("lockstep.max_staleness", "", Syntax.OPTIONAL_DURATION),
   STALENESS("lockstep.staleness_ms", "", Syntax.READ_ONLY),
   SNAPSHOT_READS("lockstep.snapshot_reads", "off", Syntax.BOOLEAN),
@@ -187,7 +188,11 @@ enum Setting {
   }
 
   boolean isVersionSelector() {
-    return this == VERSION || this == MIN_VERSION || this == TAG || this == TIMESTAMP;
+    return this == VERSION
+        || this == MIN_VERSION
+        || this == TAG
+        || this == TIMESTAMP
+        || this == BRANCH;
   }
 
   private String parseTimeZone(String value) {

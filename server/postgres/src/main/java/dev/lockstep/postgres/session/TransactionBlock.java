@@ -172,6 +172,10 @@ final class TransactionBlock {
     settings.assignValue(setting, value, isLocal);
   }
 
+  Optional<String> findBranch() {
+    return settings.findValue(Setting.BRANCH);
+  }
+
   boolean hasSnapshotReads() {
     return settings.getValue(Setting.SNAPSHOT_READS).equals("on");
   }
@@ -224,7 +228,8 @@ final class TransactionBlock {
                           services
                               .snapshots()
                               .createAccessPolicy(settings.applyMaxStaleness(principal).grants())),
-                  null);
+                  /* clientAttemptId= */ null,
+                  findBranch().orElse(null));
       transaction.setNow(requireNonNull(startTime));
     }
     return transaction;
@@ -270,9 +275,11 @@ final class TransactionBlock {
     }
   }
 
-  /** Returns what a query reads. Until the first write, any node can read it. */
+  /**
+   * Returns what a query reads. Until the first write, any node can read it, unless it is a branch.
+   */
   ReadSource getReadSource() {
-    if (hasWritten) {
+    if (hasWritten || findBranch().isPresent()) {
       return new ReadSource.Uncommitted(openTransaction());
     }
     return hasVersion()

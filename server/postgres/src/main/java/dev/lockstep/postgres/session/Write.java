@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.transaction.Operation;
 import dev.lockstep.transaction.Transaction;
+import dev.lockstep.transaction.sql.SqlStatements;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,4 +21,9 @@ record Write(
     Operation operation,
     Consumer<Hasher> contentHasher,
     Set<SessionInput> sessionInputs,
-    Function<Transaction, OptionalLong> executor) {}
+    Function<Transaction, OptionalLong> executor) {
+  boolean managesBranch() {
+    return operation instanceof Operation.Sql sql
+        && SqlStatements.classify(sql.sql()).managesBranch();
+  }
+}

@@ -5,6 +5,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.sql.postgres.SessionInput;
 import dev.lockstep.sql.postgres.TimeZones;
 import dev.lockstep.transaction.RequestFingerprints;
@@ -30,6 +31,10 @@ final class WriteFingerprints {
   void addWrite(Write write, Settings settings) {
     Hasher hasher = Hashing.sha256().newHasher();
     write.contentHasher().accept(hasher);
+    settings
+        .findValue(Setting.BRANCH)
+        .filter(_ -> !write.managesBranch())
+        .ifPresent(branch -> hasher.putUnencodedChars(Identifiers.normalize(branch)));
     entries.add(new Entry(hasher.hash(), settings.getTimeZone(), settings.getSearchPath()));
     usedInputs.addAll(write.sessionInputs());
   }

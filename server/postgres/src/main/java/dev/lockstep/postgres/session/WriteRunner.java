@@ -65,6 +65,9 @@ record WriteRunner(
       List<Parameter> parameters,
       Cancellation cancellation) {
     block.checkWritable();
+    if (command.kind().managesBranch()) {
+      principal.grants().checkWriteAny();
+    }
     OptionalLong rowCount =
         runRegistered(
             statement,
@@ -79,7 +82,8 @@ record WriteRunner(
     }
     return switch (command.kind()) {
       case INSERT -> "INSERT 0 " + rowCount.orElse(0);
-      case UPDATE, DELETE, MERGE -> command.kind().getKeywords() + " " + rowCount.orElse(0);
+      case UPDATE, DELETE, MERGE, PUBLISH_BRANCH, REVERT_VERSION ->
+          command.kind().getKeywords() + " " + rowCount.orElse(0);
       case TRUNCATE -> "TRUNCATE TABLE";
       case CREATE_TABLE ->
           WITH_NO_DATA.matcher(statement.getSql()).find()
@@ -162,7 +166,8 @@ record WriteRunner(
               return rowCount;
             });
     VersionSelector selector = statement.getSelector();
-    if (block.getState() != TransactionBlock.State.IDLE || block.hasSnapshotReads()) {
+    if (block.getState() != TransactionBlock.State.IDLE
+        || (block.hasSnapshotReads() && !write.managesBranch())) {
       return block.runWrite(selector, () -> block.applyWrite(write));
     }
     if (settings.findValue(Setting.IDEMPOTENCY_KEY).isPresent()) {
@@ -211,7 +216,8 @@ record WriteRunner(
       Fingerprint recorded = e.getRecordedFingerprint();
       // Earlier releases recorded the fingerprint of the operation, or of the whole request.
       if (fingerprints.matchesFingerprint(recorded)
-          || recorded.equals(RequestFingerprints.computeForWrites(List.of(write.operation())))
+          || (request.branch() == null
+              && recorded.equals(RequestFingerprints.computeForWrites(List.of(write.operation()))))
           || recorded.equals(RequestFingerprints.compute(request))) {
         return switch (e.getOutcome()) {
           case Outcome.Committed(long version) -> CommitResult.ofReplay(version);
@@ -244,13 +250,14 @@ record WriteRunner(
       operations = List.of();
     }
     return new CommitRequest(
-        key,
-        base,
-        settings.getValue(Setting.COMMIT_MESSAGE),
-        operations,
-        List.of(),
-        principal.getDatasetRights(),
-        null);
+            key,
+            base,
+            settings.getValue(Setting.COMMIT_MESSAGE),
+            operations,
+            List.of(),
+            principal.getDatasetRights(),
+            null)
+        .withBranch(block.findBranch().orElse(null));
   }
 
   private CommitResult commitRequest(CommitRequest request, Cancellation cancellation) {
