@@ -62,6 +62,14 @@ if [[ $command == node ]]; then
     java_options+=(-XX:+UseZGC -XX:-ZUncommit -XX:ZCollectionIntervalMinor=8)
   else
     java_options+=(-XX:+UseG1GC -XX:InitialRAMPercentage=25 -XX:MaxGCPauseMillis=20)
+    # On one core, a remark pause takes 50 to 100 ms, and a young pause 10 ms whatever it copies. So
+    # both must be rare. In the default regions, each array of 512 KiB would start a marking cycle.
+    # See journal/resident-views.md.
+    if [[ $(get_duties "$@") == *query* ]] && (($(nproc) < 4)) && [[ ! $* =~ -Xmx ]]; then
+      java_options+=(-XX:G1HeapRegionSize=8m -XX:InitialRAMPercentage=37.5 -XX:-G1UseAdaptiveIHOP)
+      java_options+=(-XX:InitiatingHeapOccupancyPercent=60 -XX:+UnlockExperimentalVMOptions)
+      java_options+=(-XX:G1NewSizePercent=20 -XX:G1MaxNewSizePercent=25)
+    fi
     # A busy sequencer always misses that goal, so G1 would keep the minimum of 5%, and copy most
     # manifests before they are superseded. See journal/commit-pipeline.md.
     if [[ $(get_duties "$@") =~ ^,?sequencer$ ]]; then

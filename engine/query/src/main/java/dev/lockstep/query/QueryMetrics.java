@@ -12,6 +12,8 @@ public record QueryMetrics(
     long residentScanCount,
     long shardScanCount,
     long residentLoadCount,
+    long residentViewScanCount,
+    long residentViewLoadCount,
     long pageSelectionCount,
     long keyIndexLookupCount,
     long recentKeyLookupCount,

@@ -22,4 +22,15 @@ public record RollupRequest(
     List<Column> columns,
     Filter filter,
     FileAggregator aggregator,
-    boolean usesCachedPartials) {}
+    boolean usesCachedPartials) {
+  public RollupRequest withAddedFilter(Filter added) {
+    return new RollupRequest(
+        rollupId,
+        schema,
+        groupedColumnIds,
+        columns,
+        Filter.and(List.of(filter, added)),
+        aggregator,
+        usesCachedPartials);
+  }
+}

@@ -40,6 +40,10 @@ public final class ScanCounters {
     KEY_INDEX_LOOKUPS,
     /** Segments whose replaced rows the shared index of recent keys found. */
     RECENT_KEY_LOOKUPS,
+    /** Those of the {@link #RESIDENT_SCANS} that read the resident groups of a view. */
+    RESIDENT_VIEW_SCANS,
+    /** How often the resident groups of a view were loaded from the files. */
+    RESIDENT_VIEW_LOADS,
     /** How often the resident rows of a table were loaded from its files. */
     RESIDENT_LOADS
   }

@@ -190,6 +190,21 @@ public sealed interface Filter {
     };
   }
 
+  /** Returns exactly the other rows, including those for which a comparison is NULL. */
+  default Filter negate() {
+    return switch (this) {
+      case And(var operands) -> or(operands.stream().map(Filter::negate).toList());
+      case Or(var operands) -> and(operands.stream().map(Filter::negate).toList());
+      case Range(int columnId, Value lower, boolean hasLower, Value upper, boolean hasUpper) ->
+          or(
+              List.of(
+                  lower == null ? none() : new Range(columnId, null, false, lower, !hasLower),
+                  upper == null ? none() : new Range(columnId, upper, !hasUpper, null, false),
+                  new IsNull(columnId)));
+      case IsNull(int columnId) -> isNotNull(columnId);
+    };
+  }
+
   /** Returns the weaker filter that constrains only {@code columnIds}. */
   default Filter restrictTo(Collection<Integer> columnIds) {
     return switch (this) {

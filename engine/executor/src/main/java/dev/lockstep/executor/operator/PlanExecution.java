@@ -381,7 +381,9 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.CteScan scan ->
           fragmentInputs instanceof FragmentInputs.Results(Batch rows)
               ? createSource(/* isOrdered= */ false, () -> (long) rows.rowCount(), () -> rows)
-              : createCteScan(scan, requireNonNull(ctes.get(scan.id())));
+              : fragmentInputs instanceof FragmentInputs.Batches batches
+                  ? batches
+                  : createCteScan(scan, requireNonNull(ctes.get(scan.id())));
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.executor.rollup;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Enums;
@@ -25,8 +26,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The columns of a rollup's partial aggregates, over the rows that satisfy its conjuncts. A
@@ -109,6 +112,11 @@ public final class RollupDefinition {
     return dimensionsById.size();
   }
 
+  /** Returns the length of the longest time buckets, or 1 if there are none. */
+  long getMaxStepMicros() {
+    return dimensionsById.values().stream().mapToLong(Dimension::stepMicros).max().orElse(1);
+  }
+
   /** Returns the table's columns that have one value in each group. */
   public Set<Integer> getGroupedColumnIds() {
     return groupedColumnIds;
@@ -120,18 +128,83 @@ public final class RollupDefinition {
         .columns();
   }
 
+  /** Returns the length of the buckets of a table column in its unit, or empty if it has none. */
+  public OptionalLong findBucketLength(int columnId) {
+    Dimension dimension = dimensionsById.get(columnId);
+    return dimension != null
+            && dimension.expression() instanceof ColumnRef column
+            && (dimension.stepMicros() > 1 || column.type().kind() == ValueType.Kind.DATE)
+        ? OptionalLong.of(dimension.stepMicros())
+        : OptionalLong.empty();
+  }
+
   /** Returns the plan that computes the columns of {@link #getSchema} from table 0. */
   public PlanNode createPlan(TableSchema tableSchema) {
+    return omitHiddenKeys(createAggregate(tableSchema));
+  }
+
+  /**
+   * Like {@link #createPlan}, but it reads the {@link #listSourceColumns} from the CTE {@link
+   * SplitAggregate#PARTIAL_ROWS_ID}.
+   */
+  public PlanNode createBatchPlan(TableSchema tableSchema) {
     PlanNode.Aggregate aggregate = createAggregate(tableSchema);
+    PlanNode.Project projection = (PlanNode.Project) aggregate.input();
+    PlanNode.TableScan scan = (PlanNode.TableScan) projection.input();
+    PlanNode rows = createCteScan(scan.columns());
+    if (!scan.conjuncts().isEmpty()) {
+      rows =
+          new PlanNode.Filter(
+              rows, Expression.combineConjuncts(scan.conjuncts()), rows.listColumnRefs());
+    }
+    return omitHiddenKeys(
+        PlanNode.Aggregate.of(
+            new PlanNode.Project(rows, projection.expressions()),
+            aggregate.keys(),
+            aggregate.calls()));
+  }
+
+  /** Returns the plan that merges the equal groups of that CTE. Both have {@link #getSchema}. */
+  public PlanNode createMergePlan() {
+    PlanNode groups = createCteScan(schema.columns());
+    List<ColumnRef> columns = groups.listColumnRefs();
+    List<Measure> measures = measuresById.values().asList();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (Measure measure : measures) {
+      List<Measure> states =
+          measure.arguments().size() > 1
+              ? Measure.decomposeCall(measure.toCall())
+              : List.of(measure);
+      checkSupported(measures.containsAll(states), "a measure without its states");
+      calls.add(
+          Measure.createMerge(
+              measure.toCall(),
+              states.stream()
+                  .<Expression>map(state -> columns.get(countKeys() + measures.indexOf(state)))
+                  .toList(),
+              /* filter= */ null));
+    }
+    return omitHiddenKeys(
+        PlanNode.Aggregate.of(groups, addHiddenKeys(columns.subList(0, countKeys())), calls));
+  }
+
+  private static PlanNode createCteScan(List<Column> columns) {
+    return new PlanNode.CteScan(
+        SplitAggregate.PARTIAL_ROWS_ID,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> new ColumnRef(index, ValueType.of(columns.get(index).type())))
+            .toList());
+  }
+
+  private PlanNode omitHiddenKeys(PlanNode.Aggregate aggregate) {
     List<Expression> outputs = new ArrayList<>(aggregate.listColumnRefs());
     outputs.subList(dimensionsById.size(), aggregate.keys().size()).clear();
     return new PlanNode.Project(aggregate, outputs);
   }
 
-  private PlanNode.Aggregate createAggregate(TableSchema tableSchema) {
-    List<Expression> keys = new ArrayList<>();
-    dimensionsById.values().forEach(dimension -> keys.add(dimension.createKey()));
-    for (Expression key : List.copyOf(keys)) {
+  private static List<Expression> addHiddenKeys(List<? extends Expression> dimensions) {
+    List<Expression> keys = new ArrayList<>(dimensions);
+    for (Expression key : dimensions) {
       if (key.type().isFloating()) {
         // -0.0 and 0.0 would form one group, but a query's expression can tell them apart.
         keys.add(new Call("double_bits", List.of(key), ValueType.BIGINT));
@@ -141,6 +214,12 @@ public final class RollupDefinition {
       // Without a key, no rows would give one group, which a query could join or group.
       keys.add(new Expression.Constant(0L, ValueType.BIGINT));
     }
+    return keys;
+  }
+
+  private PlanNode.Aggregate createAggregate(TableSchema tableSchema) {
+    List<Expression> keys =
+        addHiddenKeys(dimensionsById.values().stream().map(Dimension::createKey).toList());
     List<Expression> inputs = new ArrayList<>();
     UnaryOperator<Expression> projector =
         expression -> {

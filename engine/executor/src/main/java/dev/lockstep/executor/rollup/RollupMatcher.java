@@ -122,8 +122,11 @@ public final class RollupMatcher {
       }
     }
     outcomes.sort(
-        Comparator.comparingInt(
-            outcome -> outcome.match == null ? -1 : outcome.match.definition().countKeys()));
+        Comparator.<Outcome>comparingInt(
+                outcome -> outcome.match == null ? -1 : outcome.match.definition().countKeys())
+            .thenComparingLong(
+                outcome ->
+                    outcome.match == null ? 0 : -outcome.match.definition().getMaxStepMicros()));
     return new Entry(schemasByTableIndex, parametersByIndex, List.copyOf(outcomes));
   }
 }

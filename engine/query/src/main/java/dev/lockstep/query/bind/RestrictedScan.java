@@ -106,7 +106,8 @@ final class RestrictedScan implements Scan {
                     new RestrictedScan(split.groups(), groups, rowFilter, scanner),
                     new RestrictedScan(split.rows(), rawRows, rowFilter, scanner),
                     split.aggregatedFileCount(),
-                    split.rawFileCount()))
+                    split.rawFileCount(),
+                    split.isResident()))
         .filter(split -> split.groups().countMatches() > 0);
   }
 

@@ -3,14 +3,13 @@ package dev.lockstep.query.engine;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.duckdb.Database;
 import dev.lockstep.duckdb.Execution;
-import dev.lockstep.executor.rollup.RollupDefinition;
+import dev.lockstep.executor.operator.group.BatchAggregator;
 import dev.lockstep.query.QueryConfig;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.bind.StatementCaches;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.resident.ResidentLimits;
 import dev.lockstep.scan.service.ScanService;
-import dev.lockstep.scan.service.ViewColumns;
 import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,11 +42,7 @@ record Components(
             config.diskCacheBytes(),
             config.decodedFileBytes() == 0 ? ResidentLimits.NONE : config.residentLimits(),
             clock);
-    scanner.setViewDecoder(
-        (rollup, schema) -> {
-          RollupDefinition definition = RollupDefinition.decode(rollup);
-          return new ViewColumns(definition.listSourceColumns(schema), definition.getSchema());
-        });
+    scanner.setViewDecoder(BatchAggregator::new);
     return new Components(
         config,
         clock,

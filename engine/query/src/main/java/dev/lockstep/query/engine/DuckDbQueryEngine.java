@@ -418,6 +418,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
     return components.scanner().hasBackgroundWork();
   }
 
+  /** See {@link ScanService#maintainResidentTables}. */
+  @VisibleForTesting
+  public void maintainResidentTables() {
+    components.scanner().maintainResidentTables();
+  }
+
   @Override
   public QueryMetrics getMetrics() {
     ScanCounters totals = components.scanner().getTotals();
@@ -432,6 +438,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.get(ScanCounters.Counter.RESIDENT_SCANS),
         totals.get(ScanCounters.Counter.SHARD_SCANS),
         totals.get(ScanCounters.Counter.RESIDENT_LOADS),
+        totals.get(ScanCounters.Counter.RESIDENT_VIEW_SCANS),
+        totals.get(ScanCounters.Counter.RESIDENT_VIEW_LOADS),
         totals.get(ScanCounters.Counter.PAGE_SELECTIONS),
         totals.get(ScanCounters.Counter.KEY_INDEX_LOOKUPS),
         totals.get(ScanCounters.Counter.RECENT_KEY_LOOKUPS),

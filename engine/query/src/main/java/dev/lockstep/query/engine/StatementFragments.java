@@ -22,6 +22,7 @@ import dev.lockstep.query.fragment.FragmentRequest;
 import dev.lockstep.query.fragment.FragmentResult;
 import dev.lockstep.query.fragment.FragmentRows;
 import dev.lockstep.query.fragment.FragmentScheduler;
+import dev.lockstep.scan.ScanRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -72,8 +73,21 @@ final class StatementFragments implements FragmentRunner {
   }
 
   @Override
+  public boolean readsManyResidentRows(int tableIndex, ScanRequest request) {
+    return !isRestricted(tableIndex)
+        && components
+            .scanner()
+            .getFragmentScans()
+            .findPeriods(runContext, request, PeriodResults.computeMinRowCount(components))
+            .isPresent();
+  }
+
+  @Override
   public Optional<List<byte[]>> runFragments(Task task, DividedScan scan) {
     FragmentCluster cluster = requireNonNull(context.fragmentCluster());
+    if (scan.isResident()) {
+      return tryReusePeriods(task, createStage(task), Filter.all()).map(List::of);
+    }
     if (cluster.listNodes().size() < 2) {
       return Optional.empty();
     }
@@ -155,12 +169,26 @@ final class StatementFragments implements FragmentRunner {
     return computeRows(request.task(), request.rows());
   }
 
+  private FirstStage createStage(Task task) {
+    return new FirstStage(
+        statement.plan().root(), statement.tables(), statement.parameters(), task);
+  }
+
+  private Optional<byte[]> tryReusePeriods(Task task, FirstStage stage, Filter keyRange) {
+    return isRestricted(task.tableIndex())
+        ? Optional.empty()
+        : new PeriodResults(components, runContext, stage).tryComputeResult(keyRange);
+  }
+
   private byte[] computeRows(Task task, FragmentRows rows) {
-    FirstStage stage =
-        new FirstStage(statement.plan().root(), statement.tables(), statement.parameters(), task);
+    FirstStage stage = createStage(task);
     return switch (rows) {
-      case FragmentRows.Keys(RowPredicate range) ->
-          stage.computeResult(runContext, range.filter(), runContext::openScan);
+      case FragmentRows.Keys(RowPredicate range) -> {
+        byte[] reused = tryReusePeriods(task, stage, range.filter()).orElse(null);
+        yield reused != null
+            ? reused
+            : stage.computeResult(runContext, range.filter(), runContext::openScan);
+      }
       case FragmentRows.Files files ->
           new SliceResults(
                   components, runContext, statement.sources().get(task.tableIndex()), stage)

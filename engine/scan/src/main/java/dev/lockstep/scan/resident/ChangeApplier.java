@@ -51,7 +51,7 @@ final class ChangeApplier {
         };
   }
 
-  private boolean mayReachShard(FileEntry entry) {
+  boolean mayReachShard(FileEntry entry) {
     TableShard shard = rows.getShard();
     return shard.isWhole() || entry.content().mayMatch(shard.toFilter());
   }
@@ -68,9 +68,7 @@ final class ChangeApplier {
   boolean applyEntries(ScanContext context, List<FileEntry> entries, int version) {
     hasOmittedRows = false;
     for (FileEntry entry : entries) {
-      if (mayReachShard(entry)) {
-        applyEntry(context, entry, version);
-      }
+      applyEntry(context, entry, version);
     }
     return !hasOmittedRows;
   }

@@ -13,6 +13,18 @@ record CommitSet(int firstVersion, BitSet offsets) {
     return new CommitSet(firstVersion, offsets);
   }
 
+  /** Both ends are inclusive. */
+  static CommitSet ofRange(int firstVersion, int lastVersion) {
+    BitSet offsets = new BitSet();
+    offsets.set(0, lastVersion + 1 - firstVersion);
+    return new CommitSet(firstVersion, offsets);
+  }
+
+  boolean containsVersions(long minVersion, long maxVersion) {
+    return minVersion >= firstVersion
+        && offsets.nextClearBit((int) (minVersion - firstVersion)) > maxVersion - firstVersion;
+  }
+
   boolean containsVersion(long version) {
     return version >= firstVersion && offsets.get((int) (version - firstVersion));
   }

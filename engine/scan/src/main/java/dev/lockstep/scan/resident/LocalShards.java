@@ -1,12 +1,14 @@
 package dev.lockstep.scan.resident;
 
-import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.format.shard.KeyRanges;
 import dev.lockstep.format.shard.ShardAssignment;
+import dev.lockstep.format.shard.ShardKey;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.Table;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,20 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalShards {
   private volatile Function<String, @Nullable ShardAssignment> finder = _ -> null;
 
-  private final Function<Table, List<Column>> viewPreparer;
-
-  /**
-   * {@code viewPreparer} makes the node follow the partial aggregates of a table's materialized
-   * views, and returns the columns that they read.
-   */
-  public LocalShards(Function<Table, List<Column>> viewPreparer) {
-    this.viewPreparer = viewPreparer;
-  }
-
-  List<Column> prepareViews(Table table) {
-    return viewPreparer.apply(table);
-  }
-
   /** {@code newFinder} maps a normalized dataset name to null unless it is sharded. */
   public void setFinder(Function<String, @Nullable ShardAssignment> newFinder) {
     finder = newFinder;
@@ -39,6 +27,25 @@ public final class LocalShards {
   public TableShard findShard(Table table) {
     ShardAssignment assignment = findAssignment(table.getName());
     return assignment == null ? TableShard.WHOLE : assignment.selectRows(table.getSchema());
+  }
+
+  /**
+   * Returns the rows that this node's statements look up in a keyed table that it holds whole. They
+   * are all rows unless {@code lookupColumnId} is the key of a sharded dataset.
+   */
+  TableShard findQueriedRows(Table table, int lookupColumnId) {
+    ShardAssignment assignment = findAssignment(table.getName());
+    TableSchema schema = table.getSchema();
+    return assignment != null
+            && schema.hasPrimaryKey()
+            && !schema.primaryKey().contains(lookupColumnId)
+            && !assignment.keys().equals(KeyRanges.ALL)
+            && schema
+                .findColumn(lookupColumnId)
+                .flatMap(ShardKey::fromColumn)
+                .equals(Optional.of(assignment.key()))
+        ? new TableShard(lookupColumnId, assignment.keys())
+        : TableShard.WHOLE;
   }
 
   /** Returns about the fraction of the rows of {@code table} that this node holds. */

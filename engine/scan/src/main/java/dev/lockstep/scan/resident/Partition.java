@@ -19,7 +19,7 @@ final class Partition {
   private static final int[] TIER_ROW_LIMITS = {24, 192};
   private static final int MAX_MERGED_RUN_BYTES = 64 << 10;
   private static final int MIN_SWEEP_RUN_COUNT = 8;
-  private static final int STRIDE = 3;
+  private static final int STRIDE = 4;
 
   /** An address has at most 48 bits, and the run's tier is above them. */
   private static final int TIER_SHIFT = 56;
@@ -34,8 +34,9 @@ final class Partition {
   boolean hasEndedRows;
 
   /**
-   * For each run: its address and tier, its greatest time, and its end version if that is known
-   * here. Most runs are skipped by these, without a cache miss.
+   * For each run: its address and tier, its greatest and its least time, and its greatest begin
+   * version with its end version if that is known here. Most runs are skipped by these, without a
+   * cache miss.
    */
   private long[] directory = new long[2 * STRIDE];
 
@@ -65,7 +66,15 @@ final class Partition {
 
   /** Returns at least the end version of a run. */
   int getEndVersion(int index) {
-    return (int) directory[STRIDE * index + 2];
+    return (int) directory[STRIDE * index + 3];
+  }
+
+  int getMaxBeginVersion(int index) {
+    return (int) (directory[STRIDE * index + 3] >>> Integer.SIZE);
+  }
+
+  private void setVersions(int index, long maxBeginVersion, int endVersion) {
+    directory[STRIDE * index + 3] = maxBeginVersion << Integer.SIZE | endVersion;
   }
 
   /** Returns whether the runs have doubled since {@link #recordSweep}. */
@@ -78,7 +87,8 @@ final class Partition {
   }
 
   /** Replaces the runs from {@code start} to before {@code end}, whose references it gives up. */
-  synchronized void replaceRuns(int start, int end, RunList runs, int timeColumn) {
+  synchronized void replaceRuns(int start, int end, RunList runs, RowLayout layout) {
+    int timeColumn = layout.getTimeColumn();
     int newCount = runCount - (end - start) + runs.getSize();
     if (STRIDE * newCount > directory.length) {
       directory = Arrays.copyOf(directory, STRIDE * (newCount + newCount / 2));
@@ -94,7 +104,10 @@ final class Partition {
       directory[STRIDE * (start + i)] = run | (long) computeTier(run) << TIER_SHIFT;
       directory[STRIDE * (start + i) + 1] =
           timeColumn == RowLayout.NONE ? Long.MIN_VALUE : Runs.getMaxCode(run, timeColumn);
-      directory[STRIDE * (start + i) + 2] = Runs.getEndVersion(run);
+      directory[STRIDE * (start + i) + 2] =
+          timeColumn == RowLayout.NONE ? Long.MIN_VALUE : Runs.getMinCode(run, timeColumn);
+      setVersions(
+          start + i, Runs.getMaxCode(run, layout.getBeginVersionColumn()), Runs.getEndVersion(run));
     }
     runCount = newCount;
   }
@@ -102,7 +115,7 @@ final class Partition {
   /** Notes that the last row of a run has ended. */
   synchronized void recordEnd(int index) {
     directory[STRIDE * index] = getRun(index) | (long) ENDED_TIER << TIER_SHIFT;
-    directory[STRIDE * index + 2] = Runs.getEndVersion(getRun(index));
+    setVersions(index, getMaxBeginVersion(index), Runs.getEndVersion(getRun(index)));
   }
 
   /** Moves the runs whose indexes {@code isRemoved} accepts to {@code target}. */
@@ -139,25 +152,25 @@ final class Partition {
   synchronized void visitRuns(RowLayout layout, RunRange range, LongConsumer visitor) {
     TimeRange times = range.times();
     int beginColumn = layout.getBeginVersionColumn();
-    for (int index = findFirstRun(range.commits(), beginColumn); index < runCount; index++) {
+    for (int index = findFirstRun(range.commits()); index < runCount; index++) {
       long run = getRun(index);
       if (getMaxTime(index) >= times.min()
+          && directory[STRIDE * index + 2] <= times.max()
           && getEndVersion(index) > range.version()
           && Runs.getEndVersion(run) > range.version()
-          && Runs.getMinCode(run, beginColumn) <= range.version()
-          && (times.max() == Long.MAX_VALUE
-              || Runs.getMinCode(run, layout.getTimeColumn()) <= times.max())) {
+          && (getMaxBeginVersion(index) <= range.version()
+              || Runs.getMinCode(run, beginColumn) <= range.version())) {
         visitor.accept(run);
       }
     }
   }
 
-  private int findFirstRun(@Nullable CommitSet commits, int beginColumn) {
+  private int findFirstRun(@Nullable CommitSet commits) {
     if (commits == null) {
       return 0;
     }
     int index = runCount;
-    while (index > 0 && Runs.getMaxCode(getRun(index - 1), beginColumn) >= commits.firstVersion()) {
+    while (index > 0 && getMaxBeginVersion(index - 1) >= commits.firstVersion()) {
       index--;
     }
     return index;

@@ -67,7 +67,12 @@ final class ResidencyPlanner {
   private static final ImmutableSet<TypeKind> NARROW_TYPES =
       Sets.immutableEnumSet(TypeKind.BOOLEAN, TypeKind.SMALLINT, TypeKind.INTEGER);
 
-  record Plan(RowLayout layout, TableShard shard, long floor, RecentTime recentTime) {
+  record Plan(
+      RowLayout layout,
+      TableShard shard,
+      TableShard partitionedRows,
+      long floor,
+      RecentTime recentTime) {
     /**
      * A shard starts with all of the period that it is sized for. The first samples rarely show the
      * longest window, and a second load of so many rows takes seconds.
@@ -85,6 +90,7 @@ final class ResidencyPlanner {
   private final Table table;
   private final TableSchema schema;
   private final List<ScanSample> samples;
+  private final LocalShards assignments;
   private final TableShard shard;
   private final double rowShare;
   private final ResidentLimits limits;
@@ -101,8 +107,9 @@ final class ResidencyPlanner {
     this.table = table;
     this.schema = table.getSchema();
     this.samples = samples;
-    this.shard = environment.assignments().findShard(table);
-    this.rowShare = shard.isWhole() ? 1 : environment.assignments().getShare(table);
+    this.assignments = environment.assignments();
+    this.shard = assignments.findShard(table);
+    this.rowShare = shard.isWhole() ? 1 : assignments.getShare(table);
     this.limits = environment.limits();
     this.store = environment.store();
     this.fileScanner = fileScanner;
@@ -149,7 +156,13 @@ final class ResidencyPlanner {
     RowLayout layout =
         new RowLayout(
             schema, columnIds, wideColumnIds, lookupId, timeId, chooseBits(lookupId, rowCount));
-    return Optional.of(new Plan(layout, shard, floor.orElseThrow(), recentTime));
+    return Optional.of(
+        new Plan(
+            layout,
+            shard,
+            assignments.findQueriedRows(table, lookupId),
+            floor.orElseThrow(),
+            recentTime));
   }
 
   /** Returns the most frequent column, unless {@code currentId} has half as many scans, or 0. */

@@ -1,15 +1,21 @@
 package dev.lockstep.scan.resident;
 
 import dev.lockstep.common.MonotonicClock;
+import dev.lockstep.format.schema.Rollup;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
+import dev.lockstep.scan.ViewAggregator;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.table.IndexCache;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the resident tables of one node share.
@@ -20,6 +26,8 @@ import java.util.function.Supplier;
  * @param assignments the keys that this node holds of each sharded dataset
  * @param usedBytes the native memory of all tables, those that only scans still hold included
  * @param maxBytes what other processes leave of the capacity
+ * @param viewDecoder null while the node cannot aggregate rows
+ * @param loadPermits bounds the concurrent loads
  */
 record ResidentEnvironment(
     ResidentLimits limits,
@@ -31,7 +39,9 @@ record ResidentEnvironment(
     BiFunction<ScanContext, ScanRequest, Scan> internalScanner,
     LocalShards assignments,
     AtomicLong usedBytes,
-    AtomicLong maxBytes) {
+    AtomicLong maxBytes,
+    AtomicReference<@Nullable BiFunction<Rollup, TableSchema, ViewAggregator>> viewDecoder,
+    Semaphore loadPermits) {
   /** Returns whether the tables use more than {@code fraction} of the capacity. */
   boolean exceedsCapacity(double fraction) {
     return usedBytes.get() > fraction * Math.min(limits.capacityBytes(), maxBytes.get());

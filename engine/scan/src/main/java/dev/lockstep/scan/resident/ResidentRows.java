@@ -53,9 +53,16 @@ final class ResidentRows {
 
   /**
    * {@link #LANE_COUNT} partitions for each of the layout's. A page is allocated on first use. The
-   * last has one partition with all rows of {@link WholeCommits} that arrived below the floor.
+   * last has one partition with all rows of {@link WholeCommits} that arrived below the floor, or
+   * in a keyed table those outside {@link #partitionedRows}.
    */
   private final @Nullable Partition[] @Nullable [] pages;
+
+  /**
+   * An upsert can move a row between shards unless the primary key has the shard key, so each then
+   * holds all rows. Those of other shards share large runs, which cost far less to write and free.
+   */
+  private final TableShard partitionedRows;
 
   private long chargedBytes;
   private volatile long floor;
@@ -63,8 +70,14 @@ final class ResidentRows {
   private volatile int oldestVersion;
   private volatile int firstWholeVersion;
 
-  ResidentRows(RowLayout layout, NativeMemory memory, long floor, TableShard shard) {
+  ResidentRows(
+      RowLayout layout,
+      NativeMemory memory,
+      long floor,
+      TableShard shard,
+      TableShard partitionedRows) {
     this.shard = shard;
+    this.partitionedRows = partitionedRows;
     this.layout = layout;
     this.memory = memory;
     this.floor = floor;
@@ -92,6 +105,10 @@ final class ResidentRows {
     return shard;
   }
 
+  TableShard getPartitionedRows() {
+    return partitionedRows;
+  }
+
   /** Gives up the keys outside {@code newShard}. Their rows end at {@code nextVersion}. */
   void restrictShard(TableShard newShard, int nextVersion) {
     checkArgument(shard.enclosesShard(newShard), "newShard=%s exceeds shard=%s", newShard, shard);
@@ -110,6 +127,11 @@ final class ResidentRows {
   /** Returns the first version whose rows keep their exact version, and ignore the floor. */
   int getFirstWholeVersion() {
     return firstWholeVersion;
+  }
+
+  /** Call it as the writer of a table that has kept no whole version so far. */
+  synchronized void keepWholeVersionsFrom(int nextVersion) {
+    firstWholeVersion = nextVersion;
   }
 
   synchronized void raiseFirstWholeVersion(int version) {
@@ -133,14 +155,14 @@ final class ResidentRows {
   /** {@code visitor} must retain a run to use it later. */
   void visitRuns(RunRange range, LongConsumer visitor) {
     Consumer<Partition> runVisitor = partition -> partition.visitRuns(layout, range, visitor);
-    if (range.commits() == null) {
+    if (range.commits() == null && partitionedRows.coversFilter(range.filter())) {
       visitPartitions(range.partitions(), runVisitor);
     } else {
-      visitWithPastRows(range.partitions(), runVisitor);
+      visitWithSharedPartition(range.partitions(), runVisitor);
     }
   }
 
-  private void visitWithPastRows(int @Nullable [] numbers, Consumer<Partition> visitor) {
+  private void visitWithSharedPartition(int @Nullable [] numbers, Consumer<Partition> visitor) {
     visitPartitions(numbers, visitor);
     if (numbers != null) {
       visitPage(pages.length - 1, visitor);
@@ -216,6 +238,7 @@ final class ResidentRows {
         !layout.hasPrimaryKey()
             && (layout.getTimeColumn() == RowLayout.NONE
                 || separateByTime(buffer, numbers, version, usualTimes));
+    renumberOtherKeys(buffer, numbers, partitionedRows, getSharedNumber());
     omitOtherKeys(buffer, numbers);
     grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
     RunCompactor compactor = createCompactor(workspace);
@@ -257,7 +280,15 @@ final class ResidentRows {
 
   /** A small write, or one that was divided at other keys, has rows of other shards too. */
   private void omitOtherKeys(RowBuffer buffer, int[] numbers) {
-    TableShard held = shard;
+    renumberOtherKeys(buffer, numbers, shard, RowGrouper.OMITTED);
+  }
+
+  private int getSharedNumber() {
+    return (pages.length - 1) << PAGE_BITS;
+  }
+
+  /** Assigns the rows outside {@code held} to partition {@code number}. */
+  private void renumberOtherKeys(RowBuffer buffer, int[] numbers, TableShard held, int number) {
     if (held.isWhole()) {
       return;
     }
@@ -279,7 +310,7 @@ final class ResidentRows {
                         : Value.ofLong(codes[row]));
       }
       if (!(isNull ? holdsNull : holdsKey)) {
-        numbers[row] = RowGrouper.OMITTED;
+        numbers[row] = number;
       }
     }
   }
@@ -305,7 +336,7 @@ final class ResidentRows {
     boolean keepsPastRows =
         version >= firstWholeVersion
             && pastCount <= Math.max(MIN_SEPARATED_ROW_COUNT, rowCount / MIN_ROWS_PER_LATE_ROW);
-    int pastNumber = keepsPastRows ? (pages.length - 1) << PAGE_BITS : RowGrouper.OMITTED;
+    int pastNumber = keepsPastRows ? getSharedNumber() : RowGrouper.OMITTED;
     for (int row = 0; row < rowCount; row++) {
       long time = nulls != null && nulls[row] ? NO_FLOOR : times[row];
       int lane = time < usualTimes.min() ? lateLane : time > usualTimes.max() ? FUTURE_LANE : 0;
@@ -375,7 +406,7 @@ final class ResidentRows {
       }
     }
     int runCount = partition.getRunCount();
-    partition.replaceRuns(runCount, runCount, workspace.newRuns, layout.getTimeColumn());
+    partition.replaceRuns(runCount, runCount, workspace.newRuns, layout);
   }
 
   /** Ends the rows with the primary keys of the workspace's input rows. */
@@ -400,7 +431,7 @@ final class ResidentRows {
     CompiledFilter compiled = layout.compileFilter(filter);
     TimeRange times = TimeRange.of(filter, layout.getColumnId(layout.getTimeColumn()));
     RunSelector selector = new RunSelector(layout);
-    visitWithPastRows(
+    visitWithSharedPartition(
         layout.findPartitions(filter),
         partition -> {
           // The partition's lock is not held, so that a long delete delays no scan.

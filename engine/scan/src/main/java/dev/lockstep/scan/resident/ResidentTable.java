@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +48,14 @@ final class ResidentTable {
   /** Limits the commits that a caller applies. */
   record GapLimit(int commitCount, long rowCount, Duration lockTimeout) {}
 
+  private final ResidentEnvironment environment;
   private final FileStore store;
   private final ResidentRows rows;
   private final RecentTime recentTime;
   private final ChangeApplier applier;
   private final WholeCommits wholeCommits;
+  private final CommitLog log = new CommitLog();
+  private final ResidentViews views;
   private final long baseVersion;
   private final ReentrantLock writerLock = new ReentrantLock();
   private final Deque<Integer> tickVersions = new ArrayDeque<>();
@@ -59,14 +63,52 @@ final class ResidentTable {
   private volatile @Nullable RuntimeException failure;
 
   /** The rows are empty until {@link #loadRows} has added those of {@code baseVersion}. */
-  ResidentTable(FileStore store, ResidentRows rows, RecentTime recentTime, long baseVersion) {
-    this.store = store;
+  ResidentTable(
+      ResidentEnvironment environment,
+      ResidentRows rows,
+      RecentTime recentTime,
+      long baseVersion,
+      Supplier<Table> newestTable) {
+    this.environment = environment;
+    this.store = environment.store();
     this.rows = rows;
     this.recentTime = recentTime;
     this.applier = new ChangeApplier(store, rows, recentTime);
     this.wholeCommits = new WholeCommits(rows);
     this.baseVersion = baseVersion;
     this.appliedVersion = baseVersion;
+    this.views = new ResidentViews(environment, this, newestTable);
+    if (rows.getFirstWholeVersion() != Runs.LIVE) {
+      log.startAfter(0);
+    }
+  }
+
+  ResidentViews getViews() {
+    return views;
+  }
+
+  /** Makes {@link #findCommits} work for the later commits of an unkeyed table. */
+  void startLog() {
+    if (log.isStarted()) {
+      return;
+    }
+    runLockedWriter(
+        () -> {
+          if (!log.isStarted()) {
+            rows.keepWholeVersionsFrom(getRowVersion(appliedVersion) + 1);
+            log.startAfter(getRowVersion(appliedVersion));
+          }
+        });
+  }
+
+  /** Returns the commits after one content version up to an applied one, or null if unknown. */
+  @Nullable CommitRange findCommits(long fromContentVersion, long toContentVersion) {
+    int fromVersion = getRowVersion(fromContentVersion);
+    int toVersion = getRowVersion(toContentVersion);
+    CommitLog.Changes changes = log.findChanges(fromVersion, toVersion);
+    return changes == null
+        ? null
+        : new CommitRange(environment, rows, changes, fromVersion, toVersion);
   }
 
   ResidentRows getRows() {
@@ -93,6 +135,10 @@ final class ResidentTable {
   /** Returns the number of a content version in the rows, which is negative if it is too old. */
   int getRowVersion(long contentVersion) {
     return Ints.saturatedCast(contentVersion - baseVersion);
+  }
+
+  long getContentVersion(int rowVersion) {
+    return baseVersion + rowVersion;
   }
 
   /** See {@link WholeCommits#findReplacement}. */
@@ -262,9 +308,12 @@ final class ResidentTable {
     checkState(!change.schemaChanged(), "version=%s changed the schema", change.version());
     int version = getRowVersion(change.version());
     checkState(version < Runs.LIVE, "version=%s is too far from the load", change.version());
-    if (applier.applyEntries(context, change.entries(), version)) {
-      wholeCommits.addCommit(version, change.entries());
+    List<FileEntry> entries = change.entries().stream().filter(applier::mayReachShard).toList();
+    boolean isWhole = applier.applyEntries(context, entries, version);
+    if (isWhole) {
+      wholeCommits.addCommit(version, entries);
     }
+    log.addCommit(version, entries, isWhole);
     appliedVersion = change.version();
   }
 
@@ -310,6 +359,7 @@ final class ResidentTable {
   /** Gives up the versions that were superseded {@link #RETAINED_TICK_COUNT} calls ago. */
   synchronized void expireVersions() {
     wholeCommits.runTick(getRowVersion(appliedVersion));
+    log.runTick(getRowVersion(appliedVersion));
     tickVersions.add(getRowVersion(appliedVersion));
     if (tickVersions.size() > RETAINED_TICK_COUNT) {
       rows.raiseOldestVersion(tickVersions.remove());
@@ -359,5 +409,6 @@ final class ResidentTable {
     } finally {
       writerLock.unlock();
     }
+    views.dropViews();
   }
 }

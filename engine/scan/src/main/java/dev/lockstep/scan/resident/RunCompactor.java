@@ -102,8 +102,7 @@ final class RunCompactor {
 
   private boolean isBelowFloor(Partition partition, int index) {
     return partition.getMaxTime(index) < floor
-        && Runs.getMaxCode(partition.getRun(index), layout.getBeginVersionColumn())
-            < firstWholeVersion;
+        && partition.getMaxBeginVersion(index) < firstWholeVersion;
   }
 
   private boolean hasOwnIndex(Partition partition) {
@@ -136,7 +135,7 @@ final class RunCompactor {
         buffer.clearRows(layout);
       }
     }
-    partition.replaceRuns(start, end, workspace.newRuns, layout.getTimeColumn());
+    partition.replaceRuns(start, end, workspace.newRuns, layout);
     workspace.oldRuns.releaseRuns(memory, 0);
   }
 

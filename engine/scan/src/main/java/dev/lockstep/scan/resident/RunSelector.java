@@ -66,13 +66,14 @@ final class RunSelector implements CodedRows {
 
   private void excludeOtherCommits(CommitSet commits) {
     int column = layout.getBeginVersionColumn();
-    if (Runs.getWidth(run, column) == 0 && commits.containsVersion(Runs.getMinCode(run, column))) {
+    if (commits.containsVersions(Runs.getMinCode(run, column), Runs.getMaxCode(run, column))) {
       return;
     }
+    long[] begins = unpackColumn(column);
     for (int word = 0; word < Runs.countMaskWords(rowCount); word++) {
       for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        mask[word] &= ~((commits.containsVersion(Runs.getCode(run, column, row)) ? 0L : 1L) << row);
+        mask[word] &= ~((commits.containsVersion(begins[row]) ? 0L : 1L) << row);
       }
     }
   }

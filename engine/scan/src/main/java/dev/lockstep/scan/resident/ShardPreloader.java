@@ -4,23 +4,27 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.shard.TableShard;
 import dev.lockstep.format.table.EntrySummary;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.scan.ViewAggregator;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the main table of a shard resident while its dataset has no queries yet. On one core its
- * load takes longer than the first clients wait. Only a table with materialized views says which
- * columns they will read. Thread-safe.
+ * Keeps the main table of a shard and its views resident while its dataset has no queries yet. On
+ * one core its load takes longer than the first clients wait. Only a table with materialized views
+ * says which columns they will read. Thread-safe.
  */
 final class ShardPreloader {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -91,7 +95,15 @@ final class ShardPreloader {
     if (shard.isWhole() || shard.isEmpty()) {
       return;
     }
-    List<Column> columns = environment.assignments().prepareViews(table);
+    BiFunction<Rollup, TableSchema, ViewAggregator> decoder = environment.viewDecoder().get();
+    if (decoder == null) {
+      return;
+    }
+    TableSchema schema = table.getSchema();
+    List<Column> columns =
+        schema.rollups().stream()
+            .flatMap(rollup -> decoder.apply(rollup, schema).getSourceColumns().stream())
+            .toList();
     Column time = columns.stream().filter(RecentTime::isTimeColumn).findFirst().orElse(null);
     if (time != null) {
       BitSet columnIds = new BitSet();
@@ -102,6 +114,10 @@ final class ShardPreloader {
           .expectScans(
               table, new ScanSample(columnIds, shard.columnId(), time.id(), 0).withoutHistory());
       residency.requestPlan();
+      ResidentTable resident = residency.findResident();
+      if (resident != null) {
+        resident.getViews().expectScans();
+      }
     }
   }
 }

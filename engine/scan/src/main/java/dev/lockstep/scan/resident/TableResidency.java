@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoublePredicate;
@@ -75,7 +74,6 @@ final class TableResidency {
 
   private final ResidentEnvironment environment;
   private final TableDemand demand;
-  private final Semaphore loadPermits;
   private final LoadGate gate = new LoadGate();
   private final LoadGate followerGate = new LoadGate();
   private final DoublePredicate evictor;
@@ -98,15 +96,10 @@ final class TableResidency {
   private long previousPeriodFloor = ResidentRows.NO_FLOOR;
 
   /** {@code evictor} frees memory of a table above some bytes per scan, if there is one. */
-  TableResidency(
-      ResidentEnvironment environment,
-      Semaphore loadPermits,
-      DoublePredicate evictor,
-      Table table) {
+  TableResidency(ResidentEnvironment environment, DoublePredicate evictor, Table table) {
     this.evictor = evictor;
     this.assignedShard = environment.assignments().findShard(table);
     this.environment = environment;
-    this.loadPermits = loadPermits;
     this.demand = new TableDemand(environment.clock(), environment.limits().isEager(), table);
   }
 
@@ -307,7 +300,8 @@ final class TableResidency {
     ResidentTable current = resident.get();
     return current == null
         ? demand.isPlanning()
-        : !current.containsShard(environment.assignments().findShard(demand.getNewestTable()));
+        : !current.containsShard(environment.assignments().findShard(demand.getNewestTable()))
+            || current.getViews().isLoading();
   }
 
   /** Gives up the oldest rows, or else all. */
@@ -328,6 +322,7 @@ final class TableResidency {
       return;
     }
     current.expireVersions();
+    current.getViews().runTick();
     if (environment.clock().hasElapsed(loadNanos, MAX_AGE.multipliedBy(3).dividedBy(2))) {
       evictRows();
     } else if (++tickCount % TICKS_PER_SWEEP == 0 || environment.limits().isEager()) {
@@ -365,7 +360,7 @@ final class TableResidency {
     return gate.waitUntilOpen(context);
   }
 
-  private boolean isLoadAwaited(Table table) {
+  boolean isLoadAwaited(Table table) {
     return !environment.limits().isEager()
         && environment.assignments().isSharded(table.getName())
         && (table.getBacklog() >= MIN_AWAITED_BACKLOG || isLarge(table));
@@ -418,6 +413,7 @@ final class TableResidency {
       raiseFloor(current, plan.floor());
       if (current.getLayout().containsColumns(plan.layout().getColumns())
           && current.containsShard(plan.shard())
+          && current.getRows().getPartitionedRows().enclosesShard(plan.partitionedRows())
           && (current.getRows().getFloor() <= plan.floor() || !hasRoomForFloor(current, plan))
           && !environment.clock().hasElapsed(loadNanos, MAX_AGE)) {
         return;
@@ -428,7 +424,7 @@ final class TableResidency {
         loadingLayout = plan.layout();
         gate.close();
       }
-      loadPermits.acquireUninterruptibly();
+      environment.loadPermits().acquireUninterruptibly();
       long startNanos = environment.clock().getNanos();
       try {
         // A cold shard would yield its core only to statements that read the same files.
@@ -437,7 +433,7 @@ final class TableResidency {
                 && environment.assignments().isSharded(demand.getNewestTable().getName());
         loadTable(isCold ? new WriterContext(environment) : context, plan);
       } finally {
-        loadPermits.release();
+        environment.loadPermits().release();
         demand.recordLoad(startNanos);
       }
     }
@@ -472,9 +468,19 @@ final class TableResidency {
     checkState(table.getSchema().equals(layout.getSchema()), "the schema has changed");
     long floor = plan.getLoadedFloor();
     ResidentRows rows =
-        new ResidentRows(layout, new NativeMemory(environment.usedBytes()), floor, plan.shard());
+        new ResidentRows(
+            layout,
+            new NativeMemory(environment.usedBytes()),
+            floor,
+            plan.shard(),
+            plan.partitionedRows());
     ResidentTable loaded =
-        new ResidentTable(environment.store(), rows, plan.recentTime(), table.getContentVersion());
+        new ResidentTable(
+            environment,
+            rows,
+            plan.recentTime(),
+            table.getContentVersion(),
+            demand::getNewestTable);
     Filter times = floor == ResidentRows.NO_FLOOR ? Filter.all() : layout.selectTimesFrom(floor);
     Filter filter = Filter.and(List.of(plan.shard().toFilter(), times));
     ResidentTable unused = loaded;

@@ -27,7 +27,7 @@ final class WholeCommits {
 
   private final ResidentRows rows;
 
-  /** By row version, the data files of a commit; none if it has just one. */
+  /** By row version, the data files of a commit that reach the shard; none if it has just one. */
   private final ConcurrentNavigableMap<Integer, List<FileEntry>> filesByVersion =
       new ConcurrentSkipListMap<>();
 

@@ -8,11 +8,14 @@ import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.SlotMap;
+import dev.lockstep.scan.resident.ResidentPeriods;
+import dev.lockstep.scan.resident.ResidentTables;
 import dev.lockstep.scan.table.LiveRowScan;
 import dev.lockstep.scan.table.SliceSelection;
 import dev.lockstep.scan.table.TableView;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +29,15 @@ public final class FragmentScans {
 
   private final BiFunction<ScanContext, Table, TableView> viewOpener;
   private final LookupColumns lookupColumns;
+  private final ResidentTables residentTables;
   private final SlotMap<Object, byte[]> results;
 
   FragmentScans(
       BiFunction<ScanContext, Table, TableView> viewOpener,
       LookupColumns lookupColumns,
+      ResidentTables residentTables,
       CacheBudget memory) {
+    this.residentTables = residentTables;
     this.viewOpener = viewOpener;
     this.lookupColumns = lookupColumns;
     this.results = new SlotMap<>(memory);
@@ -54,6 +60,12 @@ public final class FragmentScans {
   public Scan openScan(ScanContext context, ScanRequest request, Collection<FileSlice> slices) {
     return LiveRowScan.openSlices(
         context, viewOpener.apply(context, request.table()), request, slices);
+  }
+
+  /** See {@link ResidentTables#findPeriods}. */
+  public Optional<ResidentPeriods> findPeriods(
+      ScanContext context, ScanRequest request, long minRowCount) {
+    return residentTables.findPeriods(context, request, minRowCount);
   }
 
   /** Returns what {@link #cacheResult} has kept, or null. */

@@ -25,6 +25,7 @@ import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.TableScanner;
+import dev.lockstep.scan.ViewAggregator;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.DiskCache;
 import dev.lockstep.scan.file.FileRange;
@@ -83,8 +84,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   private final CachedPartials cachedPartials;
   private final ResidentTables residentTables;
   private final FragmentScans fragmentScans;
-  private final LocalShards localShards = new LocalShards(this::prepareViews);
-  private volatile @Nullable BiFunction<Rollup, TableSchema, ViewColumns> viewDecoder;
+  private final LocalShards localShards = new LocalShards();
   private final WatchedPredicates watchedPredicates;
   private final LookupColumns lookupColumns = new LookupColumns();
   private final Map<String, CommitFollower> followers = new ConcurrentHashMap<>();
@@ -121,7 +121,8 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
             this::runInBackground,
             this::openWatchedScan,
             this::openInternalScan);
-    this.fragmentScans = new FragmentScans(this::openReservedView, lookupColumns, memory);
+    this.fragmentScans =
+        new FragmentScans(this::openReservedView, lookupColumns, residentTables, memory);
     this.watchedPredicates = new WatchedPredicates(memoryBytes / 8, this::removeWatch);
     disk.recoverFiles(Instant.now().minus(MAX_UNUSED_TIME));
     scheduleSweep(this::evictIdleState, SWEEP_INTERVAL);
@@ -424,25 +425,9 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     localShards.setFinder(finder);
   }
 
-  /** Lets a shard prepare materialized views before their first query. */
-  public void setViewDecoder(BiFunction<Rollup, TableSchema, ViewColumns> decoder) {
-    viewDecoder = decoder;
-  }
-
-  private List<Column> prepareViews(Table table) {
-    BiFunction<Rollup, TableSchema, ViewColumns> decoder = viewDecoder;
-    if (decoder == null || table.getSchema().rollups().isEmpty()) {
-      return List.of();
-    }
-    TableWatch watch = watchTable(table);
-    Set<Column> columns = new LinkedHashSet<>();
-    for (Rollup rollup : table.getSchema().rollups()) {
-      ViewColumns view = decoder.apply(rollup, table.getSchema());
-      watch.recordScan(ScanRequest.of(table, view.sourceColumns(), Filter.all()));
-      watch.recordRollup(rollup.id(), view.groupSchema());
-      columns.addAll(view.sourceColumns());
-    }
-    return List.copyOf(columns);
+  /** Lets the node keep the groups of materialized views resident. */
+  public void setViewDecoder(BiFunction<Rollup, TableSchema, ViewAggregator> decoder) {
+    residentTables.setViewDecoder(decoder);
   }
 
   @Override

@@ -161,7 +161,11 @@ final class TableWatch {
    */
   @Nullable TableSchema findUsedRollupSchema(long rollupId) {
     RollupUse use = rollupUses.get(rollupId);
-    return use == null || clock.hasElapsed(use.lastUseNanos(), MAX_IDLE_TIME) ? null : use.schema();
+    return use == null
+            || clock.hasElapsed(use.lastUseNanos(), MAX_IDLE_TIME)
+            || residentTables.isViewResident(latest.getTable().getName(), rollupId)
+        ? null
+        : use.schema();
   }
 
   /** Returns whether a recent scan of a view would read the rows of {@code file} themselves. */

@@ -24,6 +24,7 @@ import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.column.KeyBitmap;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.file.ColumnRef;
+import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.RecentCopies;
 import dev.lockstep.scan.file.Segment;
@@ -134,6 +135,27 @@ public final class LiveRowScan implements Scan {
         context,
         index.openEmptyView(request.table()),
         request.withEntries(List.of(new FileEntry(0, 0, 0, 0, new EntryContent.Rows(file)))));
+  }
+
+  /** Scans {@code groups}, which are results of {@link FileHandle#ofRows} with {@code schema}. */
+  public static LiveRowScan openGroups(
+      ScanContext context,
+      IndexCache index,
+      TableSchema schema,
+      List<FileHandle> groups,
+      ScanRequest request) {
+    List<ScanEntry> entries = new ArrayList<>(groups.size());
+    for (FileHandle handle : groups) {
+      FileEntry entry =
+          new FileEntry(entries.size(), 0, 0, 0, new EntryContent.Rows(handle.getFile()));
+      entries.add(
+          new ScanEntry(index.getStore(), request.table().getId(), entry).replaceFile(handle, 0));
+    }
+    return new LiveRowScan(
+        context,
+        new TableView(index, request.table(), schema, new IndexNode(List.of(), entries)),
+        request,
+        new AtomicReference<@Nullable Filter>());
   }
 
   /** Scans the groups in {@code partial}, which has {@code schema}, that fail {@code touched}. */

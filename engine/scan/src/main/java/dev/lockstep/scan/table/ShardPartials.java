@@ -16,8 +16,7 @@ import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
-import dev.lockstep.scan.vector.Vector;
-import java.util.ArrayList;
+import dev.lockstep.scan.vector.RowCollector;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,7 @@ public final class ShardPartials {
   }
 
   /** A scan expects them in the form in which its files are decoded. */
-  private static boolean hasWideDecimals(TableSchema schema, Batch rows) {
+  public static boolean hasWideDecimals(TableSchema schema, Batch rows) {
     return IntStream.range(0, rows.vectors().size())
         .anyMatch(
             index ->
@@ -98,23 +97,14 @@ public final class ShardPartials {
   private static Batch readGroups(
       ScanContext context, TableView view, TableSchema schema, DataFile partial, Filter keys) {
     FileEntry entry = new FileEntry(0, 0, 0, 0, new EntryContent.Rows(partial));
-    List<Vector> vectors = new ArrayList<>();
-    int rowCount = 0;
+    RowCollector groups = new RowCollector();
     try (LiveRowScan scan =
         new LiveRowScan(
             context,
             view.replaceEntries(schema, List.of()),
             ScanRequest.of(view.getTable(), schema.columns(), keys).withEntries(List.of(entry)))) {
-      for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
-        for (int index = 0; index < schema.columns().size(); index++) {
-          if (index == vectors.size()) {
-            vectors.add(new Vector(batch.getVector(index).getLayout()));
-          }
-          vectors.get(index).appendRange(batch.getVector(index), 0, batch.rowCount());
-        }
-        rowCount += batch.rowCount();
-      }
+      groups.addRows(scan);
     }
-    return new Batch(vectors, rowCount);
+    return groups.takeRows();
   }
 }

@@ -89,18 +89,7 @@ public final class ComponentMetrics {
         "cold_scans",
         "Scans that waited for the store or decoded 50,000 values",
         () -> engine.getMetrics().coldScanCount());
-    metrics.addCounter(
-        "resident_scans",
-        "Scans that read resident rows instead of files",
-        () -> engine.getMetrics().residentScanCount());
-    metrics.addCounter(
-        "shard_scans",
-        "Resident scans of a table of which the node has only some keys",
-        () -> engine.getMetrics().shardScanCount());
-    metrics.addCounter(
-        "resident_loads",
-        "Loads of a table's resident rows from its files",
-        () -> engine.getMetrics().residentLoadCount());
+    registerResidentCounters(metrics, engine);
     metrics.addCounter(
         "page_selections",
         "Row groups of which a lookup fetched only some pages",
@@ -135,6 +124,29 @@ public final class ComponentMetrics {
         "file_cache.fetched.bytes", "Bytes fetched", () -> engine.getMetrics().fetchedBytes());
     metrics.addGauge(
         "file_cache.bytes", "Bytes on disk", () -> engine.getMetrics().diskCacheBytes());
+  }
+
+  private static void registerResidentCounters(NodeMetrics metrics, QueryEngine engine) {
+    metrics.addCounter(
+        "resident_scans",
+        "Scans that read resident rows instead of files",
+        () -> engine.getMetrics().residentScanCount());
+    metrics.addCounter(
+        "shard_scans",
+        "Resident scans of a table of which the node has only some keys",
+        () -> engine.getMetrics().shardScanCount());
+    metrics.addCounter(
+        "resident_loads",
+        "Loads of a table's resident rows from its files",
+        () -> engine.getMetrics().residentLoadCount());
+    metrics.addCounter(
+        "resident_view_scans",
+        "Scans that read the resident groups of a materialized view",
+        () -> engine.getMetrics().residentViewScanCount());
+    metrics.addCounter(
+        "resident_view_loads",
+        "Loads of a view's resident groups from the files",
+        () -> engine.getMetrics().residentViewLoadCount());
   }
 
   public static void registerMaintenance(NodeMetrics metrics, MaintenanceMetrics source) {

@@ -90,7 +90,12 @@ public final class FragmentOperator implements Operator {
     if (chosen == null) {
       List<PlanNode.TableScan> candidates = new ArrayList<>(split.divisibleScans());
       candidates.removeIf(scan -> !isWorthDividing(scan));
-      Operator rows = findLargestScan(candidates).flatMap(this::tryFragments).orElse(whole);
+      Operator rows =
+          readsManyResidentRows(candidates)
+              ? tryFragments(candidates.getFirst(), /* isResident= */ true).orElse(whole)
+              : findLargestScan(candidates)
+                  .flatMap(scan -> tryFragments(scan, /* isResident= */ false))
+                  .orElse(whole);
       chosen =
           Iterables.any(candidates, scan -> runner.isRestricted(scan.tableIndex()))
               ? sortGroups(rows)
@@ -98,6 +103,15 @@ public final class FragmentOperator implements Operator {
       chosen.setProgressListener(listener);
     }
     return chosen;
+  }
+
+  private boolean readsManyResidentRows(List<PlanNode.TableScan> candidates) {
+    return node instanceof PlanNode.Aggregate
+        && candidates.size() == 1
+        && scans.size() == 1
+        && rollups.isEmpty()
+        && runner.readsManyResidentRows(
+            candidates.getFirst().tableIndex(), scans.getFirst().getRequest());
   }
 
   private boolean isWorthDividing(PlanNode.TableScan scan) {
@@ -199,7 +213,7 @@ public final class FragmentOperator implements Operator {
     return rowCount;
   }
 
-  private Optional<Operator> tryFragments(PlanNode.TableScan divided) {
+  private Optional<Operator> tryFragments(PlanNode.TableScan divided, boolean isResident) {
     int nodeIndex =
         Iterables.indexOf(FragmentPlans.listNodes(execution.getPlan()), this::isOwnNode);
     if (nodeIndex < 0 || REFUSED_NODES.getIfPresent(node) != null) {
@@ -218,7 +232,8 @@ public final class FragmentOperator implements Operator {
                 scans.stream()
                     .filter(other -> other.getTableIndex() != tableIndex)
                     .mapToLong(ScanOperator::estimateMaxRowCount)
-                    .sum());
+                    .sum(),
+            isResident);
     MemoryScope memory = new MemoryScope(context);
     try {
       return runner.runFragments(task, scan).map(results -> mergeResults(results, memory));

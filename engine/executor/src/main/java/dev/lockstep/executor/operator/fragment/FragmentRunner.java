@@ -28,15 +28,22 @@ public interface FragmentRunner {
    *
    * @param view the materialized view that one node would use for it, if any
    * @param repeatedRowCount the rows of other tables, which each fragment reads in full
+   * @param isResident whether this node has all rows in memory, so that no other should get any
    */
   record DividedScan(
-      ScanRequest request, @Nullable UsedRollup view, LongSupplier repeatedRowCount) {}
+      ScanRequest request,
+      @Nullable UsedRollup view,
+      LongSupplier repeatedRowCount,
+      boolean isResident) {}
 
   /** Returns whether a policy may hide rows of a table. */
   boolean isRestricted(int tableIndex);
 
   /** Returns whether the rows of {@code filter}, which costs a binding, are in several shards. */
   boolean spansShards(int tableIndex, Supplier<Filter> filter);
+
+  /** Returns whether cached results for periods of the resident rows may answer {@code request}. */
+  boolean readsManyResidentRows(int tableIndex, ScanRequest request);
 
   /** Returns the rows that justify one fragment. */
   long getRowsPerFragment();

@@ -96,6 +96,10 @@ public final class RollupScans {
         rejectRollup(table, rollup, outcome.reason());
         continue;
       }
+      if (best != null && best.split.isResident()) {
+        rejectRollup(table, rollup, "another view is in memory");
+        continue;
+      }
       if (best != null && bestRowCount < 0) {
         bestRowCount = estimateRowCount(best);
       }
