@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One node's part in the commit protocol. Thread-safe. */
 public final class CommitService implements AutoCloseable {
@@ -87,10 +88,22 @@ public final class CommitService implements AutoCloseable {
             config.transport(),
             config.peers());
     SequencerTransport transport =
-        (address, request) ->
-            address.equals(identity.address())
+        new SequencerTransport() {
+          @Override
+          public byte[] sendRequest(String address, byte[] request) {
+            return address.equals(identity.address())
                 ? sequencer.handleRequest(request)
                 : config.transport().sendRequest(address, request);
+          }
+
+          @Override
+          public CompletableFuture<byte[]> startRequest(
+              String address, byte[] request, Scheduler tasks) {
+            return address.equals(identity.address())
+                ? SequencerTransport.super.startRequest(address, request, tasks)
+                : config.transport().startRequest(address, request, tasks);
+          }
+        };
     SequencerClient client = new SequencerClient(locator, transport, scheduler, clusterClock);
     this.renewer = new AttemptRenewer(client, scheduler);
     this.clockReporter = new ClockReporter(client, scheduler);

@@ -6,8 +6,10 @@ import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.request.SequencerService;
 import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.format.FormatVersion;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Carries the commit protocol's opaque messages between nodes. */
 public final class SequencerRpc {
@@ -36,6 +38,12 @@ public final class SequencerRpc {
       @Override
       public byte[] sendRequest(String address, byte[] request) {
         return client.call(address, METHOD, request, TIMEOUT, SILENCE_TIMEOUT);
+      }
+
+      @Override
+      public CompletableFuture<byte[]> startRequest(
+          String address, byte[] request, Scheduler scheduler) {
+        return client.startCall(address, METHOD, request, TIMEOUT, SILENCE_TIMEOUT);
       }
 
       @Override

@@ -9,6 +9,7 @@ import dev.lockstep.cluster.rpc.RpcMethod;
 import dev.lockstep.cluster.rpc.RpcMethod.Codec;
 import dev.lockstep.cluster.rpc.RpcServer;
 import dev.lockstep.commit.request.SequencerTransport;
+import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.storage.ConditionalPutProbe;
@@ -16,6 +17,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,6 +95,14 @@ public final class SharedStoreCheck {
       public byte[] sendRequest(String address, byte[] request) {
         var _ = checkPeer(address);
         return transport.sendRequest(address, request);
+      }
+
+      @Override
+      public CompletableFuture<byte[]> startRequest(
+          String address, byte[] request, Scheduler scheduler) {
+        return store.getServerStartCount() == provenStartCount
+            ? transport.startRequest(address, request, scheduler)
+            : SequencerTransport.super.startRequest(address, request, scheduler);
       }
 
       // A failed probe would make the node with the wrong store take over.

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Sends requests to whichever node is the sequencer, and follows failovers. Thread-safe. */
 public final class SequencerClient {
@@ -74,12 +73,16 @@ public final class SequencerClient {
     }
   }
 
-  private SequencerResponse callNode(String address, byte[] request) {
+  private CompletableFuture<SequencerResponse> startCall(String address, byte[] request) {
     long sentAtNanos = scheduler.getNanos();
-    SequencerResponse response =
-        Messages.parse(SequencerResponse.parser(), transport.sendRequest(address, request));
-    clock.recordResponseReading(response.getClock(), sentAtNanos);
-    return response;
+    return transport
+        .startRequest(address, request, scheduler)
+        .thenApply(
+            bytes -> {
+              SequencerResponse response = Messages.parse(SequencerResponse.parser(), bytes);
+              clock.recordResponseReading(response.getClock(), sentAtNanos);
+              return response;
+            });
   }
 
   private SequencerResponse sendOnce(byte[] request, boolean isRetry, Deadline deadline) {
@@ -89,8 +92,8 @@ public final class SequencerClient {
         return Responses.createRetry("no node has taken the first epoch");
       }
       // A paused sequencer keeps its connections open, so watch the epoch while waiting.
-      Supplier<SequencerResponse> call = () -> callNode(lease.holder().address(), request);
-      CompletableFuture<SequencerResponse> response = scheduler.startTask(call);
+      String address = lease.holder().address();
+      CompletableFuture<SequencerResponse> response = startCall(address, request);
       Deadline resendDeadline = Deadline.createAfter(scheduler, RESEND_TIMEOUT);
       for (Duration delay = FIRST_FAILOVER_CHECK_DELAY;
           !scheduler.waitFor(response, delay);
@@ -101,7 +104,7 @@ public final class SequencerClient {
         }
         if (resendDeadline.hasPassed()) {
           // The earlier call may be slow rather than lost, so its answer still counts.
-          response = response.applyToEither(scheduler.startTask(call), Function.identity());
+          response = response.applyToEither(startCall(address, request), Function.identity());
           resendDeadline = Deadline.createAfter(scheduler, RESEND_TIMEOUT);
         }
       }

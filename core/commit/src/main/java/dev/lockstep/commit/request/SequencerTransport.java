@@ -1,5 +1,8 @@
 package dev.lockstep.commit.request;
 
+import dev.lockstep.commit.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
+
 /** Carries requests to the {@link SequencerService} of another node. */
 @FunctionalInterface
 public interface SequencerTransport {
@@ -14,6 +17,15 @@ public interface SequencerTransport {
    * seconds. Only a connection that is reset or refused may fail within 1 second.
    */
   byte[] sendRequest(String address, byte[] request);
+
+  /**
+   * Like {@link #sendRequest}, without blocking. The future's callbacks must not block either. By
+   * default, it takes a task of {@code scheduler}.
+   */
+  default CompletableFuture<byte[]> startRequest(
+      String address, byte[] request, Scheduler scheduler) {
+    return scheduler.startTask(() -> sendRequest(address, request));
+  }
 
   /**
    * Like {@link #sendRequest}, for a request whose handler waits for no commit, so that a transport

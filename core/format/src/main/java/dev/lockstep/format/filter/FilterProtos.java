@@ -27,7 +27,11 @@ final class FilterProtos {
   }
 
   private static long sumBytes(List<Filter> operands) {
-    return operands.stream().mapToLong(FilterProtos::estimateBytes).sum();
+    long byteCount = 0;
+    for (Filter operand : operands) {
+      byteCount += estimateBytes(operand);
+    }
+    return byteCount;
   }
 
   private static int getLength(@Nullable Value bound) {

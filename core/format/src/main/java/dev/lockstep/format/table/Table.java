@@ -187,15 +187,20 @@ public final class Table {
         listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, Integer.MAX_VALUE));
   }
 
-  /** Returns the summary of all entries, or empty if there is none. */
+  /**
+   * Returns the summary of all entries, or empty if there is none. Its bounds are unknown unless
+   * all entries are in the file index, because uniting them costs more than all the rest.
+   */
   public Optional<EntrySummary> findSummary() {
     prefetch();
-    List<EntrySummary> summaries =
-        Stream.concat(
-                TableManifest.FILE_INDEX.findSummary(reader, manifest.index()).stream(),
-                readUnindexedEntries().stream().map(EntrySummary::of))
-            .toList();
-    return summaries.isEmpty() ? Optional.empty() : Optional.of(EntrySummary.merge(summaries));
+    Optional<EntrySummary> indexed = TableManifest.FILE_INDEX.findSummary(reader, manifest.index());
+    List<FileEntry> entries = readUnindexedEntries();
+    if (entries.isEmpty()) {
+      return indexed;
+    }
+    EntrySummary recent = EntrySummary.summarizeWithoutBounds(entries);
+    return Optional.of(
+        indexed.isEmpty() ? recent : EntrySummary.merge(List.of(indexed.get(), recent)));
   }
 
   /**

@@ -127,9 +127,7 @@ public final class JsonBatch implements RowSource {
     RowFingerprint fingerprint = new RowFingerprint(hasher);
     for (JsonPage page : pages) {
       for (JsonPage.Run run : page.getRuns()) {
-        for (int rowIndex = 0; rowIndex < run.getRowCount(); rowIndex++) {
-          fingerprint.addRow(run.getNames(), page, run.getValueIndex(rowIndex, 0));
-        }
+        page.addToFingerprint(run, fingerprint);
       }
     }
     fingerprint.finish();

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The untyped values of consecutive JSON rows, in input order. Numbers and strings, which are most
  * values, take no object.
  */
-final class JsonPage implements RowFingerprint.Values {
+final class JsonPage {
 
   /** The slot is the value. */
   private static final byte INTEGER = 0;
@@ -275,6 +275,9 @@ final class JsonPage implements RowFingerprint.Values {
   void copyField(Run run, int fieldIndex, ValueConverter converter, ColumnBuffer target) {
     Column column = target.getColumn();
     TypeKind type = column.type().kind();
+    if (type == TypeKind.BIGINT && tryCopyIntegers(run, fieldIndex, target)) {
+      return;
+    }
     boolean isTimestampKey = converter.isTimestampKey(column);
     boolean appliesTimeZone = converter.appliesTimeZone(column);
     for (int rowIndex = 0; rowIndex < run.rowCount; rowIndex++) {
@@ -285,6 +288,20 @@ final class JsonPage implements RowFingerprint.Values {
         target.addObject(value == null ? null : converter.convertValue(value, column));
       }
     }
+  }
+
+  private boolean tryCopyIntegers(Run run, int fieldIndex, ColumnBuffer target) {
+    int start = run.getValueIndex(0, fieldIndex);
+    int end = run.getValueIndex(run.rowCount, 0);
+    for (int index = start; index < end; index += run.fieldCount) {
+      if (kinds[index] != INTEGER) {
+        return false;
+      }
+    }
+    for (int index = start; index < end; index += run.fieldCount) {
+      target.addLong(slots[index]);
+    }
+    return true;
   }
 
   /** Copies the common pairs of JSON and column type without an object. */
@@ -321,18 +338,24 @@ final class JsonPage implements RowFingerprint.Values {
     return condition;
   }
 
-  @Override
-  public boolean isNull(int index) {
-    return kinds[index] == NULL;
-  }
-
-  @Override
-  public void writeValue(int index, RowFingerprint target) {
-    switch (kinds[index]) {
-      case INTEGER -> target.writeLong(slots[index]);
-      case STRING -> target.writeString(text, getTextOffset(index), (int) slots[index]);
-      case NUMBER_TEXT -> target.writeJsonText(text, getTextOffset(index), (int) slots[index]);
-      default -> target.writeValue(requireNonNull(getValue(index)));
+  void addToFingerprint(Run run, RowFingerprint target) {
+    int[] fieldIndexes = target.selectNames(run.names);
+    for (int rowIndex = 0; rowIndex < run.rowCount; rowIndex++) {
+      int firstIndex = run.getValueIndex(rowIndex, 0);
+      for (int fieldIndex : fieldIndexes) {
+        int index = firstIndex + fieldIndex;
+        byte kind = kinds[index];
+        if (kind == INTEGER) {
+          target.addLongField(fieldIndex, slots[index]);
+        } else if (kind == STRING || kind == NUMBER_TEXT) {
+          target.addTextField(
+              fieldIndex, kind == NUMBER_TEXT, text, getTextOffset(index), (int) slots[index]);
+        } else if (kind != NULL) {
+          target.writeName(fieldIndex);
+          target.writeValue(requireNonNull(getValue(index)));
+        }
+      }
+      target.finishRow();
     }
   }
 

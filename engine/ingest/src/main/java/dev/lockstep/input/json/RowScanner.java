@@ -29,6 +29,7 @@ final class RowScanner {
   private static final int MISMATCH = 1 << 30;
 
   private final byte[][] quotedNames;
+  private final @Nullable Prefix[] prefixes;
   private byte[] input = {};
   private int limit;
   private int endOffset;
@@ -37,6 +38,7 @@ final class RowScanner {
 
   private RowScanner(byte[][] quotedNames) {
     this.quotedNames = quotedNames;
+    this.prefixes = new Prefix[quotedNames.length];
   }
 
   /** Returns null if one of {@code names} may have no form without escapes. */
@@ -84,17 +86,62 @@ final class RowScanner {
     lineBreakCount = 0;
     int valueCount = page.getValueCount();
     int textSize = page.getTextSize();
-    int offset = skipSymbol(needsComma ? skipSymbol(start, ',') : start, '{');
+    int offset = needsComma ? skipSymbol(start, ',') : start;
     for (int index = 0; index < quotedNames.length && offset < end; index++) {
-      offset = skipWhitespace(index > 0 ? skipSymbol(offset, ',') : offset);
-      offset = skipSymbol(skipText(offset, quotedNames[index]), ':');
-      offset = scanValue(skipWhitespace(offset), page);
+      offset = scanValue(skipPrefix(offset, index), page);
+    }
+    if (quotedNames.length == 0) {
+      offset = skipSymbol(offset, '{');
     }
     endOffset = skipSymbol(offset, '}');
     if (endOffset == MISMATCH) {
       page.truncateValues(valueCount, textSize);
     }
     return endOffset != MISMATCH;
+  }
+
+  /** Skips all that precedes the value of a field, which is mostly the same text in every row. */
+  private int skipPrefix(int start, int fieldIndex) {
+    Prefix known = prefixes[fieldIndex];
+    if (known != null && known.isAt(input, start, limit)) {
+      return skipWhitespace(start + known.length);
+    }
+    int earlierLineBreakCount = lineBreakCount;
+    int offset = skipWhitespace(skipSymbol(start, fieldIndex == 0 ? '{' : ','));
+    offset = skipWhitespace(skipSymbol(skipText(offset, quotedNames[fieldIndex]), ':'));
+    if (known == null && offset < limit && lineBreakCount == earlierLineBreakCount) {
+      prefixes[fieldIndex] = new Prefix(input, start, offset - start);
+    }
+    return offset;
+  }
+
+  /** Text that is compared eight bytes at a time. */
+  private static final class Prefix {
+    final int length;
+    private final long[] words;
+    private final long lastMask;
+
+    Prefix(byte[] text, int start, int length) {
+      this.length = length;
+      this.words = new long[Math.ceilDiv(length, Long.BYTES)];
+      this.lastMask = -1L >>> (-Byte.SIZE * length);
+      for (int index = 0; index < length; index++) {
+        words[index / Long.BYTES] |=
+            Byte.toUnsignedLong(text[start + index]) << (Byte.SIZE * index);
+      }
+    }
+
+    boolean isAt(byte[] text, int start, int end) {
+      int last = words.length - 1;
+      if (start > end - Long.BYTES * words.length) {
+        return false;
+      }
+      long difference = ((long) WORD.get(text, start + Long.BYTES * last) & lastMask) ^ words[last];
+      for (int index = 0; index < last; index++) {
+        difference |= (long) WORD.get(text, start + Long.BYTES * index) ^ words[index];
+      }
+      return difference == 0;
+    }
   }
 
   /** Returns zero beyond the limit. */
@@ -161,6 +208,15 @@ final class RowScanner {
     int digitsStart = getByte(start) == '-' ? start + 1 : start;
     int offset = digitsStart;
     long magnitude = 0;
+    if (offset + Long.BYTES <= limit) {
+      // A loop over the digits would mispredict its end for most numbers.
+      long digits = (long) WORD.get(input, offset) ^ ('0' * LOW_BITS);
+      int count =
+          Long.numberOfTrailingZeros(((digits + (0x80 - 10) * LOW_BITS) | digits) & HIGH_BITS)
+              / Byte.SIZE;
+      magnitude = count == 0 ? 0 : combineDigits(digits << (Byte.SIZE * (Long.BYTES - count)));
+      offset += count;
+    }
     byte next = getByte(offset);
     for (; isDigit(next); next = getByte(++offset)) {
       magnitude = 10 * magnitude + (next - '0');
@@ -174,6 +230,13 @@ final class RowScanner {
     }
     page.addInteger(digitsStart > start ? -magnitude : magnitude);
     return digitCount <= MAX_LONG_DIGITS && magnitude >= 0 ? offset : MISMATCH;
+  }
+
+  /** Returns the number whose eight digits are the bytes of {@code digits}, lowest byte first. */
+  private static long combineDigits(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xffffffffL;
   }
 
   private int scanFraction(int start, int integerEnd, JsonPage page) {

@@ -42,6 +42,10 @@ public final class RowFingerprint {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int BUFFER_BYTES = 1024;
+
+  /** Copied as a constant number of words, which covers a timestamp. */
+  private static final int MAX_SHORT_TEXT_BYTES = 32;
+
   private static final byte[] TRUE_TEXT = "true".getBytes(UTF_8);
   private static final byte[] FALSE_TEXT = "false".getBytes(UTF_8);
 
@@ -94,16 +98,60 @@ public final class RowFingerprint {
 
   /** Adds the row whose first value is at {@code offset} of {@code values}. */
   public void addRow(List<String> rowNames, Values values, int offset) {
+    for (int index : selectNames(rowNames)) {
+      if (!values.isNull(offset + index)) {
+        writeName(index);
+        values.writeValue(offset + index, this);
+      }
+    }
+    finishRow();
+  }
+
+  /**
+   * Prepares for rows with {@code rowNames}, and returns the order in which their fields that are
+   * not NULL must be added. The caller must not change the array.
+   */
+  public int[] selectNames(List<String> rowNames) {
     if (!Objects.equals(rowNames, names)) {
       setNames(rowNames);
     }
     names = rowNames;
-    for (int index : sortedIndexes) {
-      if (!values.isNull(offset + index)) {
-        writeFixed64(nameHashes[index]);
-        values.writeValue(offset + index, this);
-      }
+    return sortedIndexes;
+  }
+
+  /** Starts a field, whose value one of the {@code write} methods then adds. */
+  public void writeName(int fieldIndex) {
+    writeFixed64(nameHashes[fieldIndex]);
+  }
+
+  /** Like {@link #writeName} and {@link #writeLong}, with one test of the buffer's space. */
+  public void addLongField(int fieldIndex, long value) {
+    reserveBytes(Long.BYTES + 1 + MAX_VARINT_BYTES);
+    FIXED_64.set(buffer, size, nameHashes[fieldIndex]);
+    size = putTagAndVarint(size + Long.BYTES, LONG_TAG, CodedOutputStream.encodeZigZag64(value));
+  }
+
+  /** Like {@link #writeName} and {@link #writeJsonText} or {@link #writeString}. */
+  public void addTextField(
+      int fieldIndex, boolean isJsonText, byte[] utf8, int offset, int length) {
+    byte tag = isJsonText ? JSON_TEXT_TAG : STRING_TAG;
+    if (length > MAX_SHORT_TEXT_BYTES || offset > utf8.length - MAX_SHORT_TEXT_BYTES) {
+      writeName(fieldIndex);
+      writeBytes(tag, utf8, offset, length);
+      return;
     }
+    reserveBytes(Long.BYTES + 2 + MAX_SHORT_TEXT_BYTES);
+    FIXED_64.set(buffer, size, nameHashes[fieldIndex]);
+    buffer[size + Long.BYTES] = tag;
+    buffer[size + Long.BYTES + 1] = (byte) length;
+    int start = size + Long.BYTES + 2;
+    for (int index = 0; index < MAX_SHORT_TEXT_BYTES; index += Long.BYTES) {
+      FIXED_64.set(buffer, start + index, (long) FIXED_64.get(utf8, offset + index));
+    }
+    size = start + length;
+  }
+
+  public void finishRow() {
     writeFixed64(END_OF_ROW);
   }
 
@@ -201,14 +249,33 @@ public final class RowFingerprint {
 
   private void writeTagAndVarint(byte tag, long value) {
     reserveBytes(1 + MAX_VARINT_BYTES);
-    int offset = size;
+    size = putTagAndVarint(size, tag, value);
+  }
+
+  /** Returns the offset after the varint. The buffer must have room for the longest one. */
+  private int putTagAndVarint(int start, byte tag, long value) {
+    int offset = start;
     buffer[offset++] = tag;
+    if (value >>> (7 * Long.BYTES) == 0) {
+      // A loop would mispredict its end for most values.
+      int extraBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+      long continuations = 0x8080808080808080L & ~(-1L << (Byte.SIZE * extraBytes));
+      FIXED_64.set(buffer, offset, spreadBits(value) | continuations);
+      return offset + extraBytes + 1;
+    }
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
       buffer[offset++] = (byte) (rest | 0x80);
     }
     buffer[offset] = (byte) rest;
-    size = offset + 1;
+    return offset + 1;
+  }
+
+  /** Moves each 7 of the low 56 bits of {@code value} to a byte. */
+  private static long spreadBits(long value) {
+    long halves = (value & 0xfffffffL) | (value >>> 28 << 32);
+    long quarters = (halves & 0x00003fff00003fffL) | (halves << 2 & 0x3fff00003fff0000L);
+    return (quarters & 0x007f007f007f007fL) | (quarters << 1 & 0x7f007f007f007f00L);
   }
 
   private void writeFixed64(long value) {

@@ -318,7 +318,9 @@ public final class CompactionScheduler {
     List<Table> urgentTables = List.of();
     if (fullRound
         || context.scheduler().hasElapsed(state.lastMajorCheckNanos, getListingInterval())) {
-      Table.prefetchGroups(snapshot.getReader(), allTables);
+      if (fullRound || state.checked == null) {
+        Table.prefetchGroups(snapshot.getReader(), allTables);
+      }
       List<Table> largeTables = fullRound ? allTables : compactor.selectLargeTables(allTables);
       List<Table> ownedLargeTables = largeTables.stream().filter(tables::contains).toList();
       urgentTables = compactor.selectUrgentTables(ownedLargeTables);

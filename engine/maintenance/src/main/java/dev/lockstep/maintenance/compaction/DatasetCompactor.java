@@ -59,6 +59,7 @@ public final class DatasetCompactor {
   private final MergeMemory predicateMemory = new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
 
   private final InputClaims claims;
+  private final SmallTables smallTables;
   private final PlanRunner runner;
   private final TierMerger tierMerger;
   private final OversizedFiles oversizedFiles;
@@ -114,6 +115,7 @@ public final class DatasetCompactor {
     this.descriptionChecks = cacheBuilder.build();
     this.oversizedFiles = new OversizedFiles(context.store(), engine);
     this.misdescribedFiles = new MisdescribedFiles(context.store(), scratchDirectory, engine);
+    this.smallTables = new SmallTables(weights);
     this.claims = new InputClaims(scheduler);
     SortOrders sortOrders =
         new SortOrders(table -> engine.findLookupColumn(table.getId()), duties::findLookupColumn);
@@ -440,8 +442,8 @@ public final class DatasetCompactor {
   }
 
   /**
-   * Omits the tables that need nothing but minor rounds. It reads each entry outside the file index
-   * once, whereas the planners of the other steps list them a dozen times.
+   * Omits the tables that need nothing but minor rounds. It reads few entries, whereas the planners
+   * of the other steps list all of them a dozen times.
    */
   List<Table> selectLargeTables(List<Table> tables) {
     return tables.stream().filter(this::mayBeLarge).toList();
@@ -449,7 +451,7 @@ public final class DatasetCompactor {
 
   private boolean mayBeLarge(Table table) {
     try {
-      return !SmallTables.isSmall(table, weights);
+      return !smallTables.isSmall(table);
     } catch (RuntimeException e) {
       // The planners report the failure.
       return true;

@@ -92,8 +92,10 @@ class CompactionProgressTest {
 
     warehouse.compactFully();
 
-    assertThat(warehouse.getTable(table).findSummary().orElseThrow().bounds().columns())
-        .containsOnlyKeys(1, 2, 3);
+    assertThat(warehouse.getTable(table).listEntries(_ -> true, Integer.MAX_VALUE))
+        .isNotEmpty()
+        .allSatisfy(
+            entry -> assertThat(entry.content().getBounds().columns()).containsOnlyKeys(1, 2, 3));
     assertThat(Set.copyOf(warehouse.readRows(table))).isEqualTo(Set.copyOf(rows));
   }
 

@@ -43,6 +43,9 @@ final class CommitFollower {
   /** A table with more new rows is prepared on its own thread, so that it delays no other. */
   private static final long MAX_INLINE_ROWS = 20_000;
 
+  /** The fixed cost of preparing a table, as the number of rows that cost as much. */
+  private static final long MIN_ROWS_PER_UPDATE = 5_000;
+
   /** Statements that started before a compaction still read its inputs. */
   private static final Executor DELAYED_EVICTION =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
@@ -184,7 +187,7 @@ final class CommitFollower {
         }
         rowCount += entry.getRowCount();
       }
-      update.watch().recordPreparedRows(rowCount);
+      update.watch().recordPreparedRows(Math.max(rowCount, MIN_ROWS_PER_UPDATE));
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
         applyUpdate(context, update, List.of());
       } else {

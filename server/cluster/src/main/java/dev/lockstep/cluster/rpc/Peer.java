@@ -9,6 +9,7 @@ import dev.lockstep.common.MonotonicClock;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +32,9 @@ final class Peer {
    * each request.
    */
   private static final Duration PING_INTERVAL_PER_PEER = Duration.ofMillis(4);
+
+  /** Most commits are answered sooner, and a live peer answers the ping before it is suspected. */
+  private static final Duration FIRST_PING_DELAY = RpcClient.SUSPICION_TIMEOUT.dividedBy(2);
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
@@ -82,6 +86,29 @@ final class Peer {
   CompletableFuture<byte[]> startCall(RpcMethod<?, ?> method, byte[] request, Duration timeout) {
     ResponseFuture response = new ResponseFuture(method, request);
     sendRequest(response.call, timeout);
+    return response;
+  }
+
+  /**
+   * Starts a call that fails once the peer has not even answered pings for {@code silenceTimeout}.
+   */
+  CompletableFuture<byte[]> startMonitoredCall(
+      RpcMethod<?, ?> method, byte[] request, Duration timeout, Duration silenceTimeout) {
+    ResponseFuture response = new ResponseFuture(method, request);
+    sendRequest(response.call, timeout);
+    Future<?> monitor =
+        eventLoop.scheduleWithFixedDelay(
+            () -> {
+              sendPing();
+              if (isSilentFor(silenceTimeout)
+                  && response.completeExceptionally(createSilenceError(silenceTimeout))) {
+                cancelCall(response.call);
+              }
+            },
+            FIRST_PING_DELAY.toNanos(),
+            RpcClient.POLL_INTERVAL.toNanos(),
+            TimeUnit.NANOSECONDS);
+    var _ = response.whenComplete((_, _) -> monitor.cancel(false));
     return response;
   }
 

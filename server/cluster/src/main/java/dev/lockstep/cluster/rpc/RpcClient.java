@@ -24,7 +24,7 @@ public final class RpcClient implements AutoCloseable {
   /** The silence after which a peer is skipped by callers that have an alternative. */
   public static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(300);
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final LoadingCache<String, Peer> peers;
@@ -77,6 +77,22 @@ public final class RpcClient implements AutoCloseable {
     return peers
         .get(address)
         .startCall(method, method.getRequestCodec().encoder().apply(request), timeout)
+        .thenApply(method.getResponseCodec().decoder());
+  }
+
+  /** Like {@link #call}, without blocking. The future's callbacks must not block either. */
+  public <Q, R> CompletableFuture<R> startCall(
+      String address,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Duration silenceTimeout) {
+    Peer peer = peers.get(address);
+    if (!peer.isResponsive(silenceTimeout)) {
+      peer.sendPing();
+    }
+    return peer.startMonitoredCall(
+            method, method.getRequestCodec().encoder().apply(request), timeout, silenceTimeout)
         .thenApply(method.getResponseCodec().decoder());
   }
 

@@ -57,6 +57,40 @@ class RpcTest {
   }
 
   @Test
+  void asyncMethodReturnsItsResponseOrError() {
+    CompletableFuture<byte[]> pending = new CompletableFuture<>();
+    server.registerAsyncMethod(
+        ECHO,
+        request ->
+            request.length > 0
+                ? pending
+                : CompletableFuture.failedFuture(
+                    new LockstepException(ErrorCode.CONFLICT, "empty")));
+    CompletableFuture<byte[]> response = client.startCall(address, ECHO, PAYLOAD, TIMEOUT, TIMEOUT);
+
+    assertThatThrownBy(() -> client.call(address, ECHO, new byte[0], TIMEOUT, TIMEOUT))
+        .hasMessage("empty")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+    assertThat(response).isNotDone();
+    pending.complete(PAYLOAD);
+    assertThat(response.join()).isEqualTo(PAYLOAD);
+  }
+
+  @Test
+  void startedCallFailsOnceThePeerIsSilent() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String frozenAddress = "127.0.0.1:" + frozen.getLocalPort();
+
+      assertThatThrownBy(
+              client.startCall(frozenAddress, ECHO, PAYLOAD, TIMEOUT, RpcClient.SUSPICION_TIMEOUT)
+                  ::join)
+          .cause()
+          .isInstanceOf(PeerUnavailableException.class)
+          .hasMessageContaining("no response for");
+    }
+  }
+
+  @Test
   void refusesAnotherClusterSecret() {
     AtomicInteger callCount = new AtomicInteger();
     server.registerMethod(ECHO, _ -> new byte[callCount.incrementAndGet()]);
@@ -116,6 +150,8 @@ class RpcTest {
         });
 
     assertThat(client.call(address, ECHO, PAYLOAD, TIMEOUT, silenceTimeout)).isEqualTo(PAYLOAD);
+    assertThat(client.startCall(address, ECHO, PAYLOAD, TIMEOUT, silenceTimeout).join())
+        .isEqualTo(PAYLOAD);
   }
 
   @Test
