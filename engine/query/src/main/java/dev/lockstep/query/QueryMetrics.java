@@ -17,6 +17,8 @@ public record QueryMetrics(
     long pageSelectionCount,
     long keyIndexLookupCount,
     long recentKeyLookupCount,
+    long batchReadCount,
+    long tailScanCount,
     long cacheHitCount,
     long cacheMissCount,
     long fetchedBytes,

@@ -40,6 +40,12 @@ public final class ScanCounters {
     KEY_INDEX_LOOKUPS,
     /** Segments whose replaced rows the shared index of recent keys found. */
     RECENT_KEY_LOOKUPS,
+
+    /** Column batches that were opened. */
+    BATCH_READS,
+
+    /** Merges that read their small files as one segment. */
+    TAIL_SCANS,
     /** Those of the {@link #RESIDENT_SCANS} that read the resident groups of a view. */
     RESIDENT_VIEW_SCANS,
     /** How often the resident groups of a view were loaded from the files. */

@@ -1,5 +1,7 @@
 package dev.lockstep.commit.warehouse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -13,6 +15,7 @@ import dev.lockstep.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -103,7 +106,30 @@ public final class IdentityCheckingStore extends ForwardingObjectStore {
   }
 
   private CompletableFuture<Boolean> startRead() {
-    return CompletableFuture.supplyAsync(this::readIsOwned, Futures.VIRTUAL_THREADS);
+    return CompletableFuture.supplyAsync(
+        () -> startsWithOwnId() || readIsOwned(), Futures.VIRTUAL_THREADS);
+  }
+
+  /**
+   * Ids have one length, so true excludes another warehouse. A ranged GET bypasses the SDK's
+   * pipeline, and takes a fifth of the CPU time.
+   */
+  private boolean startsWithOwnId() {
+    long startNanos = clock.getNanos();
+    byte[] expected = warehouseId.getBytes(UTF_8);
+    try {
+      if (!Arrays.equals(getRange(Warehouse.MARKER_KEY, 0, expected.length), expected)) {
+        return false;
+      }
+    } catch (LockstepException e) {
+      if (e.getCode().isRetryable()) {
+        throw e;
+      }
+      // The object is missing or truncated, and a fork may hold the id instead.
+      return false;
+    }
+    checkedNanos = startNanos;
+    return true;
   }
 
   private void checkNotReplaced(boolean forcesRead) {

@@ -443,6 +443,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
         totals.get(ScanCounters.Counter.PAGE_SELECTIONS),
         totals.get(ScanCounters.Counter.KEY_INDEX_LOOKUPS),
         totals.get(ScanCounters.Counter.RECENT_KEY_LOOKUPS),
+        totals.get(ScanCounters.Counter.BATCH_READS),
+        totals.get(ScanCounters.Counter.TAIL_SCANS),
         totals.get(ScanCounters.Counter.CACHE_HITS),
         totals.get(ScanCounters.Counter.CACHE_MISSES),
         totals.get(ScanCounters.Counter.FETCHED_BYTES),

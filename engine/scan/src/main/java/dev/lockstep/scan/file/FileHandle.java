@@ -4,6 +4,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.DeletionVector;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.cache.CacheSlot;
 import dev.lockstep.scan.column.DecodedColumn;
 import dev.lockstep.scan.vector.Batch;
@@ -95,6 +96,7 @@ public final class FileHandle {
     long heapBytes;
     if (file.isBatch()) {
       byte[] content = store.readSmallFile(context, file.location());
+      store.addCount(context, ScanCounters.Counter.BATCH_READS, 1);
       segments = List.of(Segment.ofBatch(store, file, content));
       heapBytes = (long) BYTES_PER_BATCH + content.length;
     } else {

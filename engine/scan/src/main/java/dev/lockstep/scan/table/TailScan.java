@@ -128,6 +128,7 @@ public final class TailScan implements BatchSource {
       addMatches(matcher, endRows[inputCount - 1], deleted);
       context.checkActive();
     }
+    store.addCount(context, ScanCounters.Counter.TAIL_SCANS, 1);
     return Optional.of(new TailScan(context, columns, rows, deleted.build()));
   }
 

@@ -57,7 +57,17 @@ public final class ComponentMetrics {
             });
   }
 
+  private static void registerSmallFileCounters(NodeMetrics metrics, QueryEngine engine) {
+    metrics.addCounter(
+        "batch_reads", "Column batches opened", () -> engine.getMetrics().batchReadCount());
+    metrics.addCounter(
+        "tail_scans",
+        "Merges that read their small files as one segment",
+        () -> engine.getMetrics().tailScanCount());
+  }
+
   public static void registerEngine(NodeMetrics metrics, QueryEngine engine) {
+    registerSmallFileCounters(metrics, engine);
     metrics.addGauge(
         "duckdb.resident.bytes",
         "Memory of the DuckDB processes",

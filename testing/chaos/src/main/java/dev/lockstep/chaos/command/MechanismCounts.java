@@ -18,6 +18,8 @@ import java.util.Objects;
 final class MechanismCounts {
   private static final List<String> COUNTER_NAMES =
       List.of(
+          "batch_reads",
+          "tail_scans",
           "deletion_vectors",
           "hashed_reads",
           "resident_scans",

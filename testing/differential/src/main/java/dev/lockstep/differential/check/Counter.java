@@ -11,6 +11,8 @@ public enum Counter {
   COMPACTIONS,
   // These are the nodes' counters since they started.
   SEAL_STEPS,
+  BATCH_READS,
+  TAIL_SCANS,
   OUTLIER_FILES,
   DELETION_VECTORS,
   PAGE_SELECTIONS,
