@@ -150,6 +150,15 @@ class IcebergImportTest {
   }
 
   @Test
+  void refusesTableWhoseViewKeepsExpiredRows() throws Exception {
+    lake.table.updateSchema().addColumn("day", Types.DateType.get()).commit();
+    importSnapshot();
+    warehouse.commitSql("CREATE MATERIALIZED VIEW %1$s_view TTL month + INTERVAL 5 YEAR AS SELECT date_trunc('month', day) AS month, count(*) AS n FROM %1$s GROUP BY ALL".formatted(table));
+
+    assertThat(sendImport(lake.publishMetadata(), false)).contains("count the expired rows again");
+  }
+
+  @Test
   void rerunContinuesAfterFailureThatLeftTheTargetUnchanged() throws Exception {
     appendRows(0, 0);
     importSnapshot();

@@ -125,6 +125,9 @@ final class StagingTable {
           "table %s has a primary key; import into another table, and upsert from that"
               .formatted(target));
     }
+    if (!schema.listArchivedRollups().isEmpty()) {
+      throw new LockstepException(ErrorCode.INVALID_REQUEST, "table %s has a materialized view with a TTL, which would count the expired rows again; create that view after the last import".formatted(target));
+    }
     boolean matchesById = isImported(previous);
     IntUnaryOperator mapId =
         columnId -> findSuccessor(schema.getColumn(columnId), matchesById).id();
