@@ -93,6 +93,17 @@ class RowStatementTest extends WarehouseTestBase {
   }
 
   @Test
+  void givesNowTheValueOfOtherStatements() {
+    warehouse.execute("CREATE TABLE fleet.times (id INT PRIMARY KEY, seen TIMESTAMPTZ)");
+
+    warehouse.execute(
+        "INSERT INTO fleet.times VALUES (1, now())", "INSERT INTO fleet.times SELECT 2, now()");
+
+    assertThat(warehouse.query("SELECT count(seen), count(DISTINCT seen) FROM fleet.times"))
+        .containsExactly("2|1");
+  }
+
+  @Test
   void readsItsOwnEarlierOperations() {
     warehouse.commit(
         BaseVersion.LATEST,

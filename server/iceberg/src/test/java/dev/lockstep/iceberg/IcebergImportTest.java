@@ -153,7 +153,9 @@ class IcebergImportTest {
   void refusesTableWhoseViewKeepsExpiredRows() throws Exception {
     lake.table.updateSchema().addColumn("day", Types.DateType.get()).commit();
     importSnapshot();
-    warehouse.commitSql("CREATE MATERIALIZED VIEW %1$s_view TTL month + INTERVAL 5 YEAR AS SELECT date_trunc('month', day) AS month, count(*) AS n FROM %1$s GROUP BY ALL".formatted(table));
+    warehouse.commitSql(
+        "CREATE MATERIALIZED VIEW %1$s_view TTL month + INTERVAL 5 YEAR AS SELECT date_trunc('month', day) AS month, count(*) AS n FROM %1$s GROUP BY ALL"
+            .formatted(table));
 
     assertThat(sendImport(lake.publishMetadata(), false)).contains("count the expired rows again");
   }

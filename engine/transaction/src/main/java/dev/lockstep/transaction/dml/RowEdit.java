@@ -12,6 +12,7 @@ import dev.lockstep.transaction.sql.DmlStatement.Insert;
 import dev.lockstep.transaction.sql.DmlStatement.OnConflict;
 import dev.lockstep.transaction.sql.DmlStatement.Update;
 import dev.lockstep.transaction.sql.SqlFragment;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,13 +32,14 @@ import org.jspecify.annotations.Nullable;
 record RowEdit(
     List<Object> key,
     Function<Optional<List<@Nullable Object>>, Optional<List<@Nullable Object>>> editor) {
-  static RowEdit parseUpdate(Update update, TableSchema schema) {
+  static RowEdit parseUpdate(Update update, TableSchema schema, @Nullable Instant now) {
     SqlFragment where = update.where();
     if (where == null || update.from() != null) {
       throw UnsupportedRowException.create();
     }
     RowExpressions expressions =
-        new RowExpressions(schema, update.target().getVisibleName(), /* hasProposedRow= */ false);
+        new RowExpressions(
+            schema, update.target().getVisibleName(), /* hasProposedRow= */ false, now);
     Map<Column, Object> keyValues = new HashMap<>();
     for (SqlFragment operand : where.splitConjunction()) {
       Map.Entry<Column, Object> equality = expressions.parseEquality(operand);
@@ -51,11 +53,12 @@ record RowEdit(
   }
 
   /** Returns the rows of {@code INSERT ... VALUES}, with a value for each column of the table. */
-  static List<List<@Nullable Object>> parseRows(Insert insert, TableSchema schema) {
+  static List<List<@Nullable Object>> parseRows(
+      Insert insert, TableSchema schema, @Nullable Instant now) {
     if (!(insert.source() instanceof DmlStatement.ValuesSource(var sqlRows))) {
       throw UnsupportedRowException.create();
     }
-    RowExpressions expressions = new RowExpressions(schema, "", /* hasProposedRow= */ false);
+    RowExpressions expressions = new RowExpressions(schema, "", /* hasProposedRow= */ false, now);
     List<Integer> indexes = listInsertedIndexes(insert, schema);
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<SqlFragment> sqlRow : sqlRows) {
@@ -75,12 +78,12 @@ record RowEdit(
     return rows;
   }
 
-  static List<RowEdit> parseInsert(Insert insert, TableSchema schema) {
+  static List<RowEdit> parseInsert(Insert insert, TableSchema schema, @Nullable Instant now) {
     List<RowEdit> edits = new ArrayList<>();
     OnConflict onConflict = insert.onConflict();
     Optional<Map<Integer, Expression>> values =
-        onConflict == null ? Optional.empty() : parseAction(insert, onConflict, schema);
-    for (List<@Nullable Object> proposed : parseRows(insert, schema)) {
+        onConflict == null ? Optional.empty() : parseAction(insert, onConflict, schema, now);
+    for (List<@Nullable Object> proposed : parseRows(insert, schema, now)) {
       edits.add(
           new RowEdit(
               listKeyValues(schema, column -> proposed.get(schema.columns().indexOf(column))),
@@ -96,7 +99,7 @@ record RowEdit(
 
   /** Returns the values by column index, or empty for {@code DO NOTHING}. */
   private static Optional<Map<Integer, Expression>> parseAction(
-      Insert insert, OnConflict onConflict, TableSchema schema) {
+      Insert insert, OnConflict onConflict, TableSchema schema, @Nullable Instant now) {
     String targetName = insert.target().getVisibleName();
     checkSupported(
         onConflict.where() == null
@@ -111,7 +114,7 @@ record RowEdit(
               parseAssignments(
                   assignments,
                   schema,
-                  new RowExpressions(schema, targetName, /* hasProposedRow= */ true)));
+                  new RowExpressions(schema, targetName, /* hasProposedRow= */ true, now)));
       case DmlStatement.CopySourceRow _ -> {
         Map<Integer, Expression> values = new HashMap<>();
         for (int index : listInsertedIndexes(insert, schema)) {

@@ -19,6 +19,7 @@ import dev.lockstep.transaction.sql.DmlStatement.Update;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ public final class RowExecutor {
         case Update update -> {
           BoundTable table = resolveTarget(update.target());
           yield OptionalLong.of(
-              applyEdits(table, List.of(RowEdit.parseUpdate(update, table.schema()))));
+              applyEdits(table, List.of(RowEdit.parseUpdate(update, table.schema(), findNow()))));
         }
         case DmlStatement.Delete _, DmlStatement.Merge _, DmlStatement.Truncate _ ->
             OptionalLong.empty();
@@ -76,6 +77,11 @@ public final class RowExecutor {
     } catch (UnsupportedRowException _) {
       return OptionalLong.empty();
     }
+  }
+
+  /** A transaction that may be replayed must track which of its rows depend on the time. */
+  private @Nullable Instant findNow() {
+    return hotRows == null ? null : workspace.getNow();
   }
 
   private BoundTable resolveTarget(Target target) {
@@ -101,10 +107,10 @@ public final class RowExecutor {
   private long executeInsert(Insert insert) {
     BoundTable table = resolveTarget(insert.target());
     if (table.schema().hasPrimaryKey()) {
-      return applyEdits(table, RowEdit.parseInsert(insert, table.schema()));
+      return applyEdits(table, RowEdit.parseInsert(insert, table.schema(), findNow()));
     }
     checkSupported(insert.onConflict() == null);
-    List<List<@Nullable Object>> rows = RowEdit.parseRows(insert, table.schema());
+    List<List<@Nullable Object>> rows = RowEdit.parseRows(insert, table.schema(), findNow());
     workspace.addRows(table.toTarget(), stageRows(table, rows));
     return rows.size();
   }

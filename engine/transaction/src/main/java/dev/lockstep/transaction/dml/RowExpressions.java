@@ -15,6 +15,8 @@ import dev.lockstep.transaction.sql.SqlFragment;
 import dev.lockstep.transaction.sql.TokenCursor;
 import dev.lockstep.transaction.sql.TypeParser;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the values that counters and rollups are updated with: constants, columns, their sums
- * and differences, {@code coalesce}, {@code greatest} and {@code least}. Every operand must have
- * the type of the assigned column. Anything else throws {@link UnsupportedRowException}.
+ * and differences, {@code now}, {@code coalesce}, {@code greatest} and {@code least}. Every operand
+ * must have the type of the assigned column. Anything else throws {@link UnsupportedRowException}.
  */
 final class RowExpressions {
   static final String EXCLUDED = "excluded";
@@ -69,8 +71,12 @@ final class RowExpressions {
   private final TableSchema schema;
   private final String targetName;
   private final boolean hasProposedRow;
+  private final @Nullable Instant now;
 
-  RowExpressions(TableSchema schema, String targetName, boolean hasProposedRow) {
+  /** Without {@code now}, that function is not supported. */
+  RowExpressions(
+      TableSchema schema, String targetName, boolean hasProposedRow, @Nullable Instant now) {
+    this.now = now;
     this.schema = schema;
     this.targetName = targetName;
     this.hasProposedRow = hasProposedRow;
@@ -192,6 +198,9 @@ final class RowExpressions {
     }
     if (cursor.isAt("coalesce (", "greatest (", "least (")) {
       return readCall(cursor, type);
+    }
+    if (now != null && cursor.accept("now ( )")) {
+      return new Constant(now.truncatedTo(ChronoUnit.MICROS));
     }
     if (cursor.accept("NULL")) {
       return new Constant(null);

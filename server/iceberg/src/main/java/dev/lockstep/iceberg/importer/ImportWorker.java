@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lockstep.cluster.rpc.RpcMethod;
+import dev.lockstep.common.Futures;
+import dev.lockstep.common.TimeSlices;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
@@ -27,6 +29,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** Reads the files of a batch once, and commits their entries. Thread-safe. */
@@ -39,6 +46,23 @@ final class ImportWorker {
 
   private final TransactionManager transactions;
   private final ObjectStore store;
+
+  /**
+   * On virtual threads, decoding would keep commits and queries from their carriers. Idle threads
+   * end.
+   */
+  private final ForkJoinPool decoders =
+      new ForkJoinPool(
+          Runtime.getRuntime().availableProcessors(),
+          pool ->
+              new ForkJoinWorkerThread(pool) {
+                @Override
+                protected void onStart() {
+                  TimeSlices.requestLongSlice();
+                }
+              },
+          /* handler= */ null,
+          /* asyncMode= */ true);
 
   ImportWorker(TransactionManager transactions, ObjectStore store) {
     this.transactions = transactions;
@@ -75,35 +99,38 @@ final class ImportWorker {
         new ParquetImporter(store, workspace.getStager(), workspace::runLoad);
     DeletedRows deletedRows = new DeletedRows(store, importer, batch);
     Stager stager = workspace.getStager().withoutPacking();
-    List<StagedFile> files =
+    Function<SourceFile, List<DataFile>> importFile =
+        file -> {
+          String uri = SourceFile.toUri(file.location());
+          return importer.readCopy(
+              uri,
+              file.sizeBytes(),
+              path -> {
+                MappedFile copy = openCopy(path, file, batch);
+                BitSet deleted = deletedRows.findPositions(file, copy);
+                SourceMark mark =
+                    new SourceMark(
+                        file.computeIdentity(batch.sourceUuid()),
+                        file.rowCount() - deleted.cardinality());
+                return runDecoding(
+                        workspace, () -> describeRows(copy, uri, deleted, table.schema(), stager))
+                    .stream()
+                    .map(described -> mark.markFile(described, uri))
+                    .toList();
+              });
+        };
+    workspace.addRows(
+        table.toTarget(),
         batch.files().stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_FILES,
-                    file -> {
-                      String uri = SourceFile.toUri(file.location());
-                      return importer.readCopy(
-                          uri,
-                          file.sizeBytes(),
-                          path -> {
-                            MappedFile copy = openCopy(path, file, batch);
-                            BitSet deleted = deletedRows.findPositions(file, copy);
-                            SourceMark mark =
-                                new SourceMark(
-                                    file.computeIdentity(batch.sourceUuid()),
-                                    file.rowCount() - deleted.cardinality());
-                            return workspace
-                                .runLoad(
-                                    () -> describeRows(copy, uri, deleted, table.schema(), stager))
-                                .stream()
-                                .map(described -> mark.markFile(described, uri))
-                                .toList();
-                          });
-                    }))
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_FILES, importFile))
             .flatMap(List::stream)
             .map(file -> new StagedFile(file, Optional.empty()))
-            .toList();
-    workspace.addRows(table.toTarget(), files);
+            .toList());
+  }
+
+  private List<DataFile> runDecoding(Workspace workspace, Supplier<List<DataFile>> decoding) {
+    return Futures.await(
+        CompletableFuture.supplyAsync(() -> workspace.runLoad(decoding), decoders));
   }
 
   private static MappedFile openCopy(Path path, SourceFile file, ImportBatch batch)

@@ -126,7 +126,10 @@ final class StagingTable {
               .formatted(target));
     }
     if (!schema.listArchivedRollups().isEmpty()) {
-      throw new LockstepException(ErrorCode.INVALID_REQUEST, "table %s has a materialized view with a TTL, which would count the expired rows again; create that view after the last import".formatted(target));
+      throw new LockstepException(
+          ErrorCode.INVALID_REQUEST,
+          "table %s has a materialized view with a TTL, which would count the expired rows again; create that view after the last import"
+              .formatted(target));
     }
     boolean matchesById = isImported(previous);
     IntUnaryOperator mapId =
