@@ -113,11 +113,15 @@ public final class StagingHandle implements Serializable {
               .orElse(rows)
               .readWithFingerprint(
                   source -> {
+                    // A node can check lists only in standard Parquet groups, which packed files
+                    // lack.
+                    Stager target =
+                        tableSchema.hasNestedColumns() ? stager.withoutPacking() : stager;
                     if (limit == null) {
-                      return stager.stageRows(tableSchema, source);
+                      return target.stageRows(tableSchema, source);
                     }
                     FutureRowFilter filter = new FutureRowFilter(source, limit);
-                    List<StagedFile> kept = stager.stageRows(tableSchema, filter);
+                    List<StagedFile> kept = target.stageRows(tableSchema, filter);
                     skippedRowCount.set(filter.getSkippedRowCount());
                     return kept;
                   },

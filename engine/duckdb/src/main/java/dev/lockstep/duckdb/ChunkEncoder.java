@@ -9,6 +9,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
+import dev.lockstep.sql.ListJson;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ record ChunkEncoder(Message output, Vector vector, int start, int rowCount) {
   private void writeVector(ColumnType type) {
     writeValidity();
     if (VectorLayout.isText(type)) {
-      writeTexts();
+      writeTexts(type);
       return;
     }
     int valueBytes = VectorLayout.getValueBytes(type);
@@ -90,7 +91,7 @@ record ChunkEncoder(Message output, Vector vector, int start, int rowCount) {
 
   /** Rows of a dictionary share their objects, so identity finds most repetitions. */
   @SuppressWarnings("ReferenceEquality")
-  private void writeTexts() {
+  private void writeTexts(ColumnType type) {
     Object[] values = vector.getObjects();
     Object[] recentValues = new Object[RECENT_TEXT_SLOTS];
     short[] recentCodes = new short[RECENT_TEXT_SLOTS];
@@ -103,7 +104,7 @@ record ChunkEncoder(Message output, Vector vector, int start, int rowCount) {
         if (recentValues[slot] != value) {
           recentValues[slot] = value;
           recentCodes[slot] = (short) dictionary.size();
-          dictionary.add(value);
+          dictionary.add(type.isNested() ? ListJson.formatList((ByteString) value, type) : value);
         }
         codes[row] = recentCodes[slot];
       }

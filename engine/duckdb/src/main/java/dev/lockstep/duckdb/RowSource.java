@@ -7,6 +7,7 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.RowBatcher;
+import dev.lockstep.sql.ListJson;
 import dev.lockstep.sql.SqlLiterals;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,7 @@ public record RowSource(
         case UUID, JSON ->
             conversions.add(StoredValues.renderCast(name, column.type()) + " AS " + name);
         case BLOB -> conversions.add("from_base64(" + name + ") AS " + name);
+        case LIST -> conversions.add(ListJson.renderParsing(name, column.type()) + " AS " + name);
         default -> {}
       }
     }

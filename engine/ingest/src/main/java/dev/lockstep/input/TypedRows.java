@@ -55,13 +55,15 @@ public final class TypedRows implements RowSource {
   @Override
   public RowReader openReader(TableSchema schema) {
     ColumnMatcher matcher = new ColumnMatcher(schema);
-    List<Column> declared = new ArrayList<>(schema.columns());
+    List<Column> declared = new ArrayList<>(schema.declaredColumns());
     Set<Integer> convertedIndexes = new TreeSet<>();
     typesByName.forEach(
         (name, typeName) -> {
           Integer index = matcher.findIndex(name);
           ColumnType type = ColumnType.of(TypeKind.valueOf(typeName));
-          if (index == null || matcher.getColumn(index).type().equals(type)) {
+          if (index == null
+              || matcher.getColumn(index).type().equals(type)
+              || matcher.getColumn(index).isNested()) {
             return;
           }
           Column column = matcher.getColumn(index);
@@ -70,7 +72,9 @@ public final class TypedRows implements RowSource {
                 "column '%s' has type=%s, and only BLOB can take bytes"
                     .formatted(column.name(), column.type()));
           }
-          declared.set(index, new Column(column.id(), column.name(), type, column.nullable()));
+          declared.set(
+              declared.indexOf(column),
+              new Column(column.id(), column.name(), type, column.nullable()));
           convertedIndexes.add(index);
         });
     // Every other type takes the shortest text of a float.

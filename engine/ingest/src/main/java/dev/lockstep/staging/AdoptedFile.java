@@ -45,7 +45,10 @@ record AdoptedFile(
           throw new IllegalArgumentException(
               "column %s of %s does not match schema %s".formatted(fileColumn, file, schema));
         }
-        if (!column.nullable() && footer.computeBounds(fileColumn, column.type()).hasNulls()) {
+        // No statistics count the NULLs of a nested column, so its writer has checked them.
+        if (!column.nullable()
+            && !fileColumn.needsAssembly()
+            && footer.computeBounds(fileColumn, column.type()).hasNulls()) {
           throw InvalidInputException.forNullValue(column);
         }
         columns.put(column, fileColumn);
@@ -63,7 +66,8 @@ record AdoptedFile(
     long nullCount = 0;
     for (RowGroup rowGroup : footer.getRowGroups()) {
       for (ParquetColumn column : footer.getColumns()) {
-        Statistics statistics = column.getChunk(rowGroup).getStatistics();
+        Statistics statistics =
+            column.needsAssembly() ? null : column.getChunk(rowGroup).getStatistics();
         nullCount += statistics == null ? 0 : statistics.getNull_count();
       }
     }
@@ -72,8 +76,12 @@ record AdoptedFile(
 
   /** Compaction may write JSON as text. */
   static boolean canHold(ParquetColumn fileColumn, Column column) {
-    return fileColumn.canCastTo(
-        column.type().kind() == TypeKind.JSON ? ColumnType.of(TypeKind.VARCHAR) : column.type());
+    return fileColumn.hasNestingOf(column)
+        && fileColumn.canCastTo(
+            column
+                .type()
+                .mapScalars(
+                    type -> type.kind() == TypeKind.JSON ? ColumnType.of(TypeKind.VARCHAR) : type));
   }
 
   private static Optional<KeyHashes> hashKeys(

@@ -183,6 +183,7 @@ public final class ClientFiles {
 
   private static Map<Column, ParquetColumn> mapColumns(
       TableSchema schema, DataFile file, ParquetFooter footer) {
+
     Map<String, ParquetColumn> columnsByName = new HashMap<>();
     footer.getColumns().forEach(column -> columnsByName.put(column.getName(), column));
     Map<Column, ParquetColumn> columns = new LinkedHashMap<>();
@@ -191,6 +192,10 @@ public final class ClientFiles {
       if (fileColumn == null || !AdoptedFile.canHold(fileColumn, column)) {
         throw new InvalidInputException(
             "it has no column '%s' of type %s".formatted(column.getPhysicalName(), column.type()));
+      }
+      if (column.parent() != null && !file.columnIds().contains(column.parent().id())) {
+        throw new InvalidInputException(
+            "it has the field '%s', but not its column".formatted(column.name()));
       }
       columns.put(column, fileColumn);
     }

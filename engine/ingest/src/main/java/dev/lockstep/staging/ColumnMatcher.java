@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.parquet.InvalidInputException;
 import java.util.BitSet;
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the column names of one input, in any letter case, against a schema. Not thread-safe.
+ * Resolves the column names of one input, in any letter case, against a schema. An index is that of
+ * a stored column, and for a nested column that of its first leaf. Not thread-safe.
  */
 public final class ColumnMatcher {
   /** The index of an input column that is not loaded. */
@@ -43,13 +45,16 @@ public final class ColumnMatcher {
     this.schema = schema;
   }
 
-  /** Returns the column at {@code index} in the schema. */
+  /** Returns the declared column that starts at {@code index} in the schema. */
   public Column getColumn(int index) {
-    return schema.columns().get(index);
+    Column column = schema.columns().get(index);
+    return column.role() == Column.Role.VALUE || column.parent() != null
+        ? column
+        : schema.findColumn(column.name()).orElse(column);
   }
 
   public List<String> listColumnNames() {
-    return Lists.transform(schema.columns(), Column::name);
+    return Lists.transform(schema.declaredColumns(), Column::name);
   }
 
   public boolean hasColumn(String name) {
@@ -59,7 +64,7 @@ public final class ColumnMatcher {
   /** Returns whether a column's name starts with {@code structName} and a field separator. */
   public boolean hasFieldColumns(String structName) {
     int length = structName.length();
-    return schema.columns().stream()
+    return schema.declaredColumns().stream()
         .map(Column::name)
         .anyMatch(
             name ->
@@ -85,7 +90,9 @@ public final class ColumnMatcher {
     for (int i = 0; i < indexes.length; i++) {
       String name = names.get(i);
       Integer index =
-          i < schema.columns().size() && getColumn(i).name().equals(name)
+          i < schema.columns().size()
+                  && getColumn(i).parent() == null
+                  && getColumn(i).name().equals(name)
               ? Integer.valueOf(i)
               : findIndex(name);
       if (index == null && (ignoresUnknown || name.equals(UNNAMED_INDEX))) {
@@ -101,7 +108,7 @@ public final class ColumnMatcher {
       if (matched.get(index)) {
         throw new InvalidInputException("column '%s' occurs twice".formatted(name));
       }
-      matched.set(index);
+      matched.set(index, index + LeafColumns.listLeaves(getColumn(index)).size());
       indexes[i] = index;
     }
     int omittedIndex = matched.nextClearBit(0);
@@ -122,14 +129,17 @@ public final class ColumnMatcher {
     return IntStream.range(0, indexes.length)
         .filter(i -> indexes[i] != IGNORED)
         .boxed()
-        .collect(ImmutableMap.toImmutableMap(i -> i, i -> schema.columns().get(indexes[i])));
+        .collect(ImmutableMap.toImmutableMap(i -> i, i -> getColumn(indexes[i])));
   }
 
   /** Returns the index in the schema of the column that {@code name} matches. */
   public @Nullable Integer findIndex(String name) {
     if (indexesByName.isEmpty()) {
-      for (Column column : schema.columns()) {
-        indexesByName.put(Identifiers.normalize(column.name()), indexesByName.size());
+      for (int index = 0; index < schema.columns().size(); index++) {
+        Column column = schema.columns().get(index);
+        if (column.parent() == null) {
+          indexesByName.put(Identifiers.normalize(column.name()), index);
+        }
       }
     }
     Integer index = indexesByName.get(Identifiers.normalize(name));
@@ -138,7 +148,9 @@ public final class ColumnMatcher {
     }
     // SQL folds only ASCII letters, so two columns can differ in the case of another letter.
     List<Column> matches =
-        schema.columns().stream().filter(column -> column.name().equalsIgnoreCase(name)).toList();
+        schema.columns().stream()
+            .filter(column -> column.parent() == null && column.name().equalsIgnoreCase(name))
+            .toList();
     return matches.size() == 1 ? schema.columns().indexOf(matches.getFirst()) : null;
   }
 }

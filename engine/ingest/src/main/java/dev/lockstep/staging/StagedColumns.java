@@ -85,7 +85,7 @@ record StagedColumns(
 
   ColumnInspector createInspector(Column column) {
     ParquetColumn fileColumn = getFileColumn(column);
-    if (fileColumn.hasTypeOf(column)) {
+    if (fileColumn.hasTypeOf(column) && !column.type().isNested()) {
       return new ColumnInspector(
           source, footer, fileColumn, column, ColumnCopier.getIdentityConverter(column));
     }
@@ -98,6 +98,7 @@ record StagedColumns(
     return schema.primaryKey().contains(column.id())
         || (schema.findMaxFuture().isPresent()
             && schema.properties().latestByColumnId() == column.id())
+        || column.role() == Column.Role.MAP_KEY
         || (!column.nullable() && !getFileColumn(column).isRequired());
   }
 

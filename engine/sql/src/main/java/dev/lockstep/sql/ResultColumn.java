@@ -20,7 +20,7 @@ public record ResultColumn(String name, String type) {
   private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
 
   public static List<ResultColumn> listColumns(TableSchema schema) {
-    return schema.columns().stream()
+    return schema.declaredColumns().stream()
         .map(column -> new ResultColumn(column.name(), column.type().toString()))
         .toList();
   }

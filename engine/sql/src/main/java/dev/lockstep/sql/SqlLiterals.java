@@ -106,11 +106,11 @@ public final class SqlLiterals {
   }
 
   // Java writes a plus sign before years above 9999, which DuckDB does not read.
-  private static String formatDate(LocalDate date) {
+  static String formatDate(LocalDate date) {
     return date.toString().replace("+", "");
   }
 
-  private static String formatTimestamp(LocalDateTime timestamp) {
+  static String formatTimestamp(LocalDateTime timestamp) {
     return formatDate(timestamp.toLocalDate())
         + "T"
         + DateTimeFormatter.ISO_LOCAL_TIME.format(timestamp.truncatedTo(ChronoUnit.MICROS));

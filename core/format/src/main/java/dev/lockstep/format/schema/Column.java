@@ -50,6 +50,19 @@ public record Column(
     return getPhysicalName(id);
   }
 
+  public Column withType(ColumnType newType) {
+    return new Column(id, name, newType, nullable, maxLength, role, parent);
+  }
+
+  public Column toNullable() {
+    return new Column(id, name, type, true, maxLength, role, parent);
+  }
+
+  /** Returns the name of a leaf column's field within its parent. */
+  public String getFieldName() {
+    return parent == null ? name : name.substring(parent.name.length() + 1);
+  }
+
   /** Returns whether this is a column of a nested type, or a leaf column of one. */
   public boolean isNested() {
     return type.isNested() || parent != null || role != Role.VALUE;

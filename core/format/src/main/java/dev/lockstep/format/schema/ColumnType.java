@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A column type. {@code precision} and {@code scale} are zero for every kind except DECIMAL.
@@ -134,6 +135,14 @@ public record ColumnType(TypeKind kind, int precision, int scale, List<Field> fi
       assigned.add(new Field(id, field.name, field.type.assignIds(ids)));
     }
     return withFields(assigned);
+  }
+
+  /** Returns this type with the result of {@code mapper} for each scalar type in it. */
+  public ColumnType mapScalars(UnaryOperator<ColumnType> mapper) {
+    return isNested()
+        ? withFields(
+            Lists.transform(fields, field -> field.withType(field.type.mapScalars(mapper))))
+        : mapper.apply(this);
   }
 
   /** Returns this type as SQL describes it, without field ids. */

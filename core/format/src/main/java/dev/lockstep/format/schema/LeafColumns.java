@@ -1,5 +1,7 @@
 package dev.lockstep.format.schema;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,48 @@ import org.jspecify.annotations.Nullable;
 public final class LeafColumns {
   private static final ColumnType PRESENCE = ColumnType.of(TypeKind.BOOLEAN);
 
+  /** Column ids stay below this power of two. */
+  private static final int ELEMENT_ID_SHIFT = 24;
+
   private LeafColumns() {}
+
+  /**
+   * Returns the field id, in Parquet and Iceberg, of the element or key that is {@code depth} lists
+   * or maps below the field {@code columnId}.
+   */
+  public static int getElementId(int columnId, int depth) {
+    return columnId + (depth << ELEMENT_ID_SHIFT);
+  }
+
+  /** Returns the columns whose parent is {@code parent}. */
+  public static List<Column> listChildren(List<Column> leaves, Column parent) {
+    return leaves.stream()
+        .filter(leaf -> leaf.parent() != null && leaf.parent().id() == parent.id())
+        .toList();
+  }
+
+  /** Returns whether {@code leaves} include a nested column, and no mere part of one. */
+  public static boolean formNestedColumns(List<Column> leaves) {
+    if (!Iterables.any(leaves, Column::isNested)) {
+      return false;
+    }
+    List<Column> ancestors = new ArrayList<>();
+    for (Column leaf : leaves) {
+      Column parent = leaf.parent();
+      int depth =
+          parent == null ? 0 : Lists.transform(ancestors, Column::id).indexOf(parent.id()) + 1;
+      if ((parent != null && depth == 0) || isChildless(ancestors, depth)) {
+        return false;
+      }
+      ancestors.subList(depth, ancestors.size()).clear();
+      ancestors.add(leaf);
+    }
+    return !isChildless(ancestors, 0);
+  }
+
+  private static boolean isChildless(List<Column> ancestors, int nextDepth) {
+    return nextDepth < ancestors.size() && ancestors.getLast().role() != Column.Role.VALUE;
+  }
 
   /** Returns the leaf columns of {@code columns}, in depth-first order. A leaf is its own leaf. */
   public static List<Column> listLeaves(List<Column> columns) {
@@ -39,6 +82,46 @@ public final class LeafColumns {
     List<Column> leaves = new ArrayList<>();
     addLeaves(column, null, leaves);
     return leaves;
+  }
+
+  /** Returns the columns whose leaves are {@code leaves}. */
+  public static List<Column> listDeclaredColumns(List<Column> leaves) {
+    return leaves.stream()
+        .filter(leaf -> leaf.parent() == null)
+        .map(
+            root ->
+                new Column(
+                    root.id(),
+                    root.name(),
+                    getDeclaredType(leaves, root),
+                    root.nullable(),
+                    root.maxLength()))
+        .toList();
+  }
+
+  private static ColumnType getDeclaredType(List<Column> leaves, Column leaf) {
+    List<ColumnType.Field> fields = new ArrayList<>();
+    int listCount = leaf.type().getListDepth() - leaf.getParentListDepth();
+    ColumnType type = leaf.type().unwrapLists();
+    if (leaf.role() != Column.Role.VALUE) {
+      boolean isMap = leaf.role() == Column.Role.MAP_KEY;
+      if (isMap) {
+        fields.add(new ColumnType.Field(0, "key", type));
+        listCount--;
+      }
+      listChildren(leaves, leaf)
+          .forEach(
+              child ->
+                  fields.add(
+                      new ColumnType.Field(
+                          child.id(), child.getFieldName(), getDeclaredType(leaves, child))));
+      type = new ColumnType(isMap ? TypeKind.MAP : TypeKind.STRUCT, 0, 0, fields);
+    }
+    return wrapInLists(type, listCount);
+  }
+
+  private static ColumnType wrapInLists(ColumnType type, int listCount) {
+    return listCount == 0 ? type : ColumnType.ofList(wrapInLists(type, listCount - 1));
   }
 
   private static boolean hasFields(Column column) {
@@ -60,10 +143,10 @@ public final class LeafColumns {
           case VALUE -> inner;
         };
     int depth = field.type().getListDepth() + (parent == null ? 0 : parent.type().getListDepth());
-    for (int level = 0; level < depth; level++) {
-      type = ColumnType.ofList(type);
-    }
-    Column leaf = new Column(field.id(), field.name(), type, field.nullable(), 0, role, parent);
+
+    Column leaf =
+        new Column(
+            field.id(), field.name(), wrapInLists(type, depth), field.nullable(), 0, role, parent);
     leaves.add(leaf);
     for (ColumnType.Field child :
         inner.fields().subList(role == Column.Role.MAP_KEY ? 1 : 0, inner.fields().size())) {

@@ -78,11 +78,6 @@ public final class ListReader {
     return bytes.byteAt(offset) == ListWriter.NULL;
   }
 
-  /** Returns false for a decimal of more than 64 bits, as for all other binary values. */
-  public boolean isNumber() {
-    return getEncodedLength() == NUMBER_BYTES && bytes.byteAt(offset) <= ListWriter.DOUBLE;
-  }
-
   public long getLong() {
     return Integer.toUnsignedLong(readInt(offset + 1))
         | (long) readInt(offset + HEADER_BYTES) << Integer.SIZE;
@@ -111,6 +106,16 @@ public final class ListReader {
   /** Returns a reader of the current element, which is a list. */
   public ListReader openList() {
     return new ListReader(bytes, getContentOffset(), getContentOffset() + getContentLength());
+  }
+
+  /** Consumes an element as {@link #getValue} returns it. Beyond the end, it is NULL. */
+  public @Nullable Object readValue(TypeKind kind) {
+    if (!hasElement()) {
+      return null;
+    }
+    Object value = getValue(kind);
+    skipElement();
+    return value;
   }
 
   /** Returns the current element in the form of a vector's values. A list stays encoded. */

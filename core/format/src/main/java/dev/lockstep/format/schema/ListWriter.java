@@ -128,6 +128,11 @@ public final class ListWriter {
     return size;
   }
 
+  /** Returns an array that starts with the encoding. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
   public void clear() {
     size = 0;
   }

@@ -22,6 +22,15 @@ public final class HybridEncoder {
     }
   }
 
+  /** Writes {@code count} levels of at most {@code maxLevel}, with their length prefix. */
+  public static void writeLevels(
+      int[] levels, int start, int count, int maxLevel, ByteSink output) {
+    ByteSink run = new ByteSink(Long.BYTES);
+    writeRun(levels, start, count, Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel), run);
+    output.writeInt(run.getSize());
+    output.write(run.getArray(), 0, run.getSize());
+  }
+
   private static void writeRunHeader(int header, int contentBytes, ByteSink output) {
     output.writeInt(CodedOutputStream.computeUInt32SizeNoTag(header) + contentBytes);
     output.writeVarint(header);

@@ -1,5 +1,7 @@
 package dev.lockstep.parquet.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TypeKind;
@@ -28,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a Parquet file from any writer. */
@@ -53,6 +56,28 @@ public final class ParquetColumn {
   private final @Nullable LegacyCalendar legacyCalendar;
   private final int maxDefinitionLevel;
   private final int maxRepetitionLevel;
+  private final @Nullable LeafSource leafSource;
+
+  /**
+   * Creates a flat column whose values {@code leafSource} derives from the nested {@code field}.
+   */
+  ParquetColumn(String name, SchemaElement field, LeafSource leafSource, boolean isRequired) {
+    ParquetColumn stored = leafSource.stored();
+    this.index = stored.index;
+    this.element =
+        (leafSource.needsAssembly()
+                ? new SchemaElement()
+                    .setType(leafSource.listLevels().isEmpty() ? Type.BOOLEAN : Type.BYTE_ARRAY)
+                : stored.element.deepCopy())
+            .setName(name)
+            .setField_id(field.getField_id());
+    element.setField_idIsSet(field.isSetField_id());
+    this.annotation = requireNonNull(Annotation.find(element));
+    this.legacyCalendar = leafSource.needsAssembly() ? null : stored.legacyCalendar;
+    this.maxDefinitionLevel = isRequired ? 0 : 1;
+    this.maxRepetitionLevel = 0;
+    this.leafSource = leafSource;
+  }
 
   ParquetColumn(
       int index,
@@ -71,6 +96,7 @@ public final class ParquetColumn {
     this.maxRepetitionLevel = maxRepetitionLevel;
     this.element = element;
     this.annotation = found;
+    this.leafSource = null;
     this.legacyCalendar = LegacyCalendar.find(fileProperties, found);
   }
 
@@ -95,6 +121,10 @@ public final class ParquetColumn {
    * fractions of a microsecond.
    */
   public boolean canCastTo(ColumnType target) {
+    if (leafSource != null && !leafSource.listLevels().isEmpty()) {
+      return target.getListDepth() == leafSource.listLevels().size()
+          && hasElementsOf(target.unwrapLists());
+    }
     TypeKind kind = target.kind();
     return switch (annotation) {
       case Int(int bitWidth, boolean signed) ->
@@ -117,6 +147,48 @@ public final class ParquetColumn {
       case Simple.FLOAT16 -> false;
       case Time _ -> false;
     };
+  }
+
+  /**
+   * Returns whether this column has the nesting of {@code column}, and any lists in it have
+   * elements that need no conversion.
+   */
+  public boolean canBeReadAs(Column column) {
+    if (!hasNestingOf(column) || !column.type().isNested()) {
+      return hasNestingOf(column);
+    }
+    ParquetColumn stored = leafSource.stored();
+    return canCastTo(column.type())
+        && (column.role() == Column.Role.STRUCT_PRESENCE
+            || !(stored.hasNanosecondUnit() || stored.annotation == Simple.INT96));
+  }
+
+  /** The elements of lists are not converted, and neither is their range or syntax checked. */
+  private boolean hasElementsOf(ColumnType target) {
+    ParquetColumn stored = leafSource.stored();
+    return leafSource.role() == Column.Role.STRUCT_PRESENCE
+        ? target.kind() == TypeKind.BOOLEAN
+        : stored.canCastTo(target) && stored.getScale() == target.scale();
+  }
+
+  /** Returns null unless this is a leaf column of a nested field. */
+  public @Nullable LeafSource getLeafSource() {
+    return leafSource;
+  }
+
+  /** Returns whether the values are derived from levels, so that no statistics describe them. */
+  public boolean needsAssembly() {
+    return leafSource != null && leafSource.needsAssembly();
+  }
+
+  /** Returns whether this column and {@code column} are the same part of equally nested types. */
+  public boolean hasNestingOf(Column column) {
+    return leafSource == null
+        ? !column.isNested()
+        : column.isNested()
+            && leafSource.role() == column.role()
+            && leafSource.listLevels().size() == column.type().getListDepth()
+            && leafSource.parentListDepth() == column.getParentListDepth();
   }
 
   /** Returns whether this column has the type that Lockstep writes for {@code column}. */
@@ -254,6 +326,7 @@ public final class ParquetColumn {
         && maxDefinitionLevel == that.maxDefinitionLevel
         && maxRepetitionLevel == that.maxRepetitionLevel
         && element.equals(that.element)
+        && Objects.equals(leafSource, that.leafSource)
         && Objects.equals(legacyCalendar, that.legacyCalendar);
   }
 

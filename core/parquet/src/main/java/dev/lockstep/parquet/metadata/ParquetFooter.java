@@ -10,6 +10,7 @@ import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.write.ParquetEncoder;
 import java.io.IOException;
@@ -34,8 +35,8 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
 /**
- * The validated footer of a Parquet file from any writer. Only {@link #readNested} accepts nested
- * columns.
+ * The validated footer of a Parquet file from any writer. Except for {@link #readNested}, it has
+ * the {@link LeafColumns} of nested fields as if they were flat columns.
  */
 @SuppressWarnings("NullAway") // Thrift marks every getter nullable, even for a required field.
 public final class ParquetFooter {
@@ -56,17 +57,22 @@ public final class ParquetFooter {
   private final List<ParquetColumn> columns = new ArrayList<>();
   private final Map<String, String> properties = new HashMap<>();
 
-  /** The top-level fields, or none if the file is flat. */
+  /** The names of the top-level fields, or none if the file is flat. */
+  private final List<String> fieldNames;
+
+  /** The top-level fields, or none if the file is flat or is read as leaf columns. */
   private final List<ParquetField> fields;
 
-  private ParquetFooter(FileMetaData metadata, long bodyLength, boolean acceptsNesting) {
+  private ParquetFooter(FileMetaData metadata, long bodyLength, boolean keepsFields) {
     this.metadata = metadata;
     if (metadata.isSetKey_value_metadata()) {
       metadata
           .getKey_value_metadata()
           .forEach(entry -> properties.put(entry.getKey(), Strings.nullToEmpty(entry.getValue())));
     }
-    this.fields = parseSchema(acceptsNesting);
+    List<ParquetField> parsedFields = parseSchema();
+    this.fieldNames = parsedFields.stream().map(ParquetField::getName).toList();
+    this.fields = keepsFields ? parsedFields : List.of();
     checkFooter(!columns.isEmpty(), "it has no columns");
     long rowCount = 0;
     for (RowGroup rowGroup : metadata.getRow_groups()) {
@@ -81,9 +87,14 @@ public final class ParquetFooter {
     if (omitsDictionaryHeaderSizes()) {
       getRowGroups().forEach(rowGroup -> extendChunks(rowGroup, bodyLength));
     }
+    if (!fieldNames.isEmpty() && !keepsFields) {
+      List<ParquetColumn> leaves = LeafSource.listLeaves(parsedFields, columns);
+      columns.clear();
+      columns.addAll(leaves);
+    }
   }
 
-  private List<ParquetField> parseSchema(boolean acceptsNesting) {
+  private List<ParquetField> parseSchema() {
     Iterator<SchemaElement> elements = Iterables.skip(metadata.getSchema(), 1).iterator();
     ParquetField.Parser parser = new ParquetField.Parser(elements, properties, columns);
     List<ParquetField> parsedFields = new ArrayList<>();
@@ -92,11 +103,6 @@ public final class ParquetFooter {
       ParquetField field = parser.parseField("", /* depth= */ 1, 0, 0);
       parsedFields.add(field);
       isNested |= field.isRepeated() || !field.children().isEmpty();
-      if (isNested && !acceptsNesting) {
-        throw new InvalidInputException(
-            "column '%s' is nested; flatten it or convert it to JSON text"
-                .formatted(field.getName()));
-      }
     }
     return isNested ? parsedFields : List.of();
   }
@@ -146,29 +152,29 @@ public final class ParquetFooter {
    *     hold
    */
   public static ParquetFooter read(FileChannel file) throws IOException {
-    return readFooter(file, /* acceptsNesting= */ false);
+    return readFooter(file, /* keepsFields= */ false);
   }
 
   /** Reads the footer of a file that is in memory. */
   public static ParquetFooter read(byte[] content) {
     int tailOffset = content.length - getTailLength(content, content.length);
     return parse(
-        ByteBuffer.wrap(content).position(tailOffset), content.length, /* acceptsNesting= */ false);
+        ByteBuffer.wrap(content).position(tailOffset), content.length, /* keepsFields= */ false);
   }
 
-  /** Also accepts nested columns, which only a {@link ParquetDecoder} of all columns can read. */
+  /** Keeps nested fields whole, which only a {@link ParquetDecoder} of all columns can read. */
   public static ParquetFooter readNested(FileChannel file) throws IOException {
-    return readFooter(file, /* acceptsNesting= */ true);
+    return readFooter(file, /* keepsFields= */ true);
   }
 
-  private static ParquetFooter readFooter(FileChannel file, boolean acceptsNesting)
+  private static ParquetFooter readFooter(FileChannel file, boolean keepsFields)
       throws IOException {
     long fileSize = file.size();
     byte[] suffix = readSuffix(file, (int) Math.min(fileSize, ParquetTail.FOOTER_SUFFIX_BYTES));
     int tailLength = getTailLength(suffix, fileSize);
     LoadMemory.getCurrent()
         .reserveBytes(LoadMemory.Purpose.FOOTER, HEAP_BYTES_PER_FOOTER_BYTE * tailLength);
-    return parse(ByteBuffer.wrap(readSuffix(file, tailLength)), fileSize, acceptsNesting);
+    return parse(ByteBuffer.wrap(readSuffix(file, tailLength)), fileSize, keepsFields);
   }
 
   private static byte[] readSuffix(FileChannel file, int length) throws IOException {
@@ -194,10 +200,10 @@ public final class ParquetFooter {
 
   /** Parses {@code tail}, the last {@link #getTailLength} bytes of a file. */
   public static ParquetFooter parse(byte[] tail, long fileSize) {
-    return parse(ByteBuffer.wrap(tail), fileSize, /* acceptsNesting= */ false);
+    return parse(ByteBuffer.wrap(tail), fileSize, /* keepsFields= */ false);
   }
 
-  private static ParquetFooter parse(ByteBuffer tail, long fileSize, boolean acceptsNesting) {
+  private static ParquetFooter parse(ByteBuffer tail, long fileSize, boolean keepsFields) {
     long bodyLength = fileSize - tail.remaining();
     FileMetaData metadata;
     try {
@@ -216,7 +222,7 @@ public final class ParquetFooter {
       }
       throw new InvalidInputException("not a valid Parquet file: its footer is malformed", e);
     }
-    return new ParquetFooter(metadata, bodyLength, acceptsNesting);
+    return new ParquetFooter(metadata, bodyLength, keepsFields);
   }
 
   static void checkFooter(boolean condition, String problem) {
@@ -253,7 +259,7 @@ public final class ParquetFooter {
   }
 
   public boolean hasNestedColumns() {
-    return !fields.isEmpty();
+    return !fieldNames.isEmpty();
   }
 
   public List<ParquetField> getFields() {
@@ -262,9 +268,9 @@ public final class ParquetFooter {
 
   /** Returns the names of the top-level columns. */
   public List<String> getColumnNames() {
-    return fields.isEmpty()
+    return fieldNames.isEmpty()
         ? columns.stream().map(ParquetColumn::getName).toList()
-        : fields.stream().map(ParquetField::getName).toList();
+        : fieldNames;
   }
 
   /** Returns the bounds of each table column, given the file column that holds it. */
@@ -285,6 +291,9 @@ public final class ParquetFooter {
 
   /** Like {@link #computeBounds(ParquetColumn, ColumnType)}, for one row group. */
   public ColumnBounds computeBounds(RowGroup rowGroup, ParquetColumn column, ColumnType type) {
+    if (column.needsAssembly() || type.isNested()) {
+      return ColumnBounds.of(null, null, !column.isRequired());
+    }
     boolean hasTypeOrder =
         column.getIndex() < metadata.getColumn_ordersSize()
             && metadata.getColumn_orders().get(column.getIndex()).isSetTYPE_ORDER();

@@ -226,6 +226,14 @@ public final class ColumnCopier {
 
   private boolean needsNoConversion() {
     TypeKind kind = column.type().kind();
+    if (kind == TypeKind.LIST) {
+      // The converter checks the elements of any other list.
+      return column.role() != Column.Role.MAP_KEY
+          && switch (column.type().unwrapLists().kind()) {
+            case SMALLINT, DECIMAL, JSON -> false;
+            default -> true;
+          };
+    }
     return fileColumn.canCastTo(column.type())
         && !fileColumn.hasLegacyCalendar()
         && switch (fileColumn.getAnnotation()) {
@@ -287,6 +295,7 @@ public final class ColumnCopier {
     if (column.type().kind() == TypeKind.VARCHAR) {
       Utf8.checkWellFormed(input.array(), offset, length);
     }
+
     target.addBytes(input.array(), offset, length);
     input.position(input.position() + length);
   }

@@ -9,6 +9,7 @@ import dev.lockstep.parquet.codec.HybridDecoder;
 import dev.lockstep.parquet.codec.PageBytes;
 import dev.lockstep.parquet.codec.ZstdContexts;
 import dev.lockstep.parquet.metadata.ChunkLocation;
+import dev.lockstep.parquet.metadata.LeafSource;
 import dev.lockstep.parquet.metadata.OwnMetadata;
 import dev.lockstep.parquet.metadata.ParquetColumn;
 import dev.lockstep.parquet.metadata.ThriftStructs;
@@ -73,6 +74,13 @@ final class PageReader {
   private final long endOffset;
   private final int minStreamedBytes;
   private final boolean mayHaveLargePage;
+
+  /** Null unless {@link #column} is stored for a struct's scalar field. */
+  private final @Nullable LeafSource field;
+
+  /** Not null if the pages that this reader returns are assembled from the stored ones. */
+  private final @Nullable LeafAssembler assembler;
+
   private long offset;
   private boolean hasDictionary;
 
@@ -86,9 +94,15 @@ final class PageReader {
   /** Streams the pages of strings and blobs that exceed {@code minStreamedBytes}. */
   PageReader(ByteSource source, ParquetColumn column, ChunkLocation chunk, int minStreamedBytes) {
     this.minStreamedBytes = minStreamedBytes;
-    this.mayHaveLargePage = chunk.uncompressedLength() > minStreamedBytes;
+    this.field = column.getLeafSource();
+    this.mayHaveLargePage = field == null && chunk.uncompressedLength() > minStreamedBytes;
     this.source = source;
-    this.column = column;
+    this.column = field == null ? column : field.stored();
+    this.assembler =
+        column.needsAssembly()
+            ? new LeafAssembler(
+                new PageReader(source, this.column, chunk, Integer.MAX_VALUE), field)
+            : null;
     this.codec = chunk.codec();
     this.offset = chunk.offset();
     this.endOffset = offset + chunk.length();
@@ -99,6 +113,10 @@ final class PageReader {
    * rows, at most {@code maxRowCount}.
    */
   long skipDataPages(long maxRowCount) throws IOException {
+    if (assembler != null) {
+      assembler.skipRows(maxRowCount);
+      return maxRowCount;
+    }
     long skippedCount = 0;
     while (skippedCount < maxRowCount && streamedPage == null) {
       long pageOffset = offset;
@@ -174,6 +192,18 @@ final class PageReader {
 
   /** Also calls {@code sizeListener} with the size of each whole page, before it is allocated. */
   Page readPage(IntConsumer sizeListener) throws IOException {
+    if (assembler != null) {
+      return assembler.readPage();
+    }
+    Page page = readStoredPage(sizeListener);
+    return field == null ? page : LeafAssembler.flattenLevels(page, field.valueLevel());
+  }
+
+  boolean isExhausted() {
+    return offset >= endOffset;
+  }
+
+  private Page readStoredPage(IntConsumer sizeListener) throws IOException {
     while (true) {
       if (startStreaming()) {
         Page part = streamedPage.readPart();

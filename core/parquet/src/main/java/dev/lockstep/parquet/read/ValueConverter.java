@@ -41,6 +41,10 @@ final class ValueConverter {
   private final int addedScale;
   private final @Nullable List<Object> objects;
   private long objectBytes;
+
+  /** Consecutive rows often have equal lists, above all the keys of a map. */
+  private byte @Nullable [] previousList;
+
   private long[] dictionary = {};
   private boolean isDictionaryDeferred;
 
@@ -177,6 +181,10 @@ final class ValueConverter {
     if (annotation == Simple.INT96) {
       return Timestamps.toMicros((Instant) column.decodeProleptic(bytes));
     }
+    if (Arrays.equals(bytes, previousList)) {
+      return requireNonNull(objects).size() - 1L;
+    }
+    previousList = column.needsAssembly() ? bytes : null;
     objectBytes += bytes.length;
     if (objectBytes > MAX_OBJECT_BYTES) {
       throw new InvalidInputException(

@@ -37,9 +37,9 @@ public final class ChunkStatistics {
     this.values = values;
     this.kind = values.getColumn().type().kind();
     this.nullCount = nullCount;
-    if (values.isBinary()) {
+    if (values.isBinary() && kind != TypeKind.LIST) {
       findBinaryExtremes();
-    } else {
+    } else if (!values.isBinary()) {
       findNumericExtremes();
     }
   }
@@ -99,6 +99,9 @@ public final class ChunkStatistics {
     if (valueCount == 0) {
       return ColumnBounds.ONLY_NULLS;
     }
+    if (kind == TypeKind.LIST) {
+      return ColumnBounds.of(null, null, nullCount > 0);
+    }
     // A list of consecutive integers says no more than their range.
     return valueCount <= ColumnBounds.MAX_VALUE_COUNT
             && isListed(kind)
@@ -124,6 +127,7 @@ public final class ChunkStatistics {
     Statistics statistics = new Statistics().setNull_count(nullCount);
     // Readers disagree about where NaN sorts, so the format forbids it in statistics.
     if (values.getValueCount() == 0
+        || kind == TypeKind.LIST
         || (isFloatingPoint() && Double.isNaN(values.getDouble(maxIndex)))) {
       return statistics;
     }

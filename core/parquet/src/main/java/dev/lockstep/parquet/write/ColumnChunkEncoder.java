@@ -82,7 +82,10 @@ public final class ColumnChunkEncoder {
     return statistics.computeBounds();
   }
 
-  EncodedChunk writeChunk(PageWriter writer) {
+  /**
+   * With {@code levels}, the values are the scalars of {@code rowCount} rows of a nested column.
+   */
+  EncodedChunk writeChunk(PageWriter writer, @Nullable ShreddedColumn levels, int rowCount) {
     Encoding encoding = chooseEncoding();
     if (encoding == Encoding.DELTA_BINARY_PACKED
         || (profile == EncodingProfile.FAST
@@ -93,9 +96,10 @@ public final class ColumnChunkEncoder {
       PlainEncoder.writeValues(entries, 0, entries.getValueCount(), writer.getPage());
       writer.writeDictionaryPage(entries.getValueCount());
     }
-    writeDataPages(encoding, writer);
+    writeDataPages(encoding, writer, levels, rowCount);
     return new EncodedChunk(
         column,
+        rowCount,
         values.getRowCount(),
         values.getNullCount(),
         encoding,
@@ -123,18 +127,23 @@ public final class ColumnChunkEncoder {
         : Encoding.PLAIN;
   }
 
-  private void writeDataPages(Encoding encoding, PageWriter writer) {
+  private void writeDataPages(
+      Encoding encoding, PageWriter writer, @Nullable ShreddedColumn levels, int chunkRowCount) {
     ByteSink page = writer.getPage();
     int maxPageRowCount = writer.getMaxPageRowCount();
     int start = 0;
-    for (int firstRow = 0; firstRow < values.getRowCount(); firstRow += maxPageRowCount) {
-      int rowCount = Math.min(maxPageRowCount, values.getRowCount() - firstRow);
+    for (int pageStart = 0; pageStart < chunkRowCount; pageStart += maxPageRowCount) {
+      int pageEnd = Math.min(pageStart + maxPageRowCount, chunkRowCount);
+      int firstRow = levels == null ? pageStart : levels.getRowStart(pageStart);
+      int rowCount = (levels == null ? pageEnd : levels.getRowStart(pageEnd)) - firstRow;
       BitSet nullRows =
           values.getNullCount() == 0
               ? values.getNullRows()
               : values.getNullRows().get(firstRow, firstRow + rowCount);
       int end = start + rowCount - nullRows.cardinality();
-      if (column.nullable()) {
+      if (levels != null) {
+        levels.writeLevels(firstRow, rowCount, page);
+      } else if (column.nullable()) {
         HybridEncoder.writeDefinitionLevels(nullRows, rowCount, page);
       }
       if (encoding == Encoding.DELTA_BINARY_PACKED) {
@@ -146,8 +155,7 @@ public final class ColumnChunkEncoder {
         page.write(bitWidth);
         HybridEncoder.writeRun(entryIndexes, start, end - start, bitWidth, page);
       }
-      writer.writeDataPage(
-          rowCount, encoding, /* isOnlyPage= */ values.getRowCount() <= maxPageRowCount);
+      writer.writeDataPage(rowCount, encoding, /* isOnlyPage= */ chunkRowCount <= maxPageRowCount);
       start = end;
     }
   }

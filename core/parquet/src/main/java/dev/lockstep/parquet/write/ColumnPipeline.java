@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.write;
 
+import com.google.common.collect.Lists;
 import dev.lockstep.common.Futures;
 import dev.lockstep.format.schema.Column;
 import java.io.IOException;
@@ -68,8 +69,14 @@ public final class ColumnPipeline implements AutoCloseable {
     long heapBytes = ColumnGroups.estimateEncodingBytes(buffers);
     pendingBytes += heapBytes;
     List<CompletableFuture<EncodedChunk.Buffered>> chunks = new ArrayList<>();
+    ColumnShredder shredder =
+        new ColumnShredder(
+            Lists.transform(buffers, ColumnBuffer::getColumn), EncodingProfile.PORTABLE);
     for (ColumnBuffer values : buffers) {
-      chunks.add(CompletableFuture.supplyAsync(() -> EncodedChunk.Buffered.encodeColumn(values)));
+      ShreddedColumn shredded = shredder.shredColumn(values);
+      chunks.add(
+          CompletableFuture.supplyAsync(
+              () -> EncodedChunk.Buffered.encodeColumn(values, shredded)));
     }
     pending.add(new PendingRowGroup(chunks, heapBytes));
   }

@@ -7,8 +7,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.MapMaker;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.metadata.CompactWriter;
+import dev.lockstep.parquet.metadata.NestedSchema;
 import dev.lockstep.parquet.metadata.ParquetTypes;
 import dev.lockstep.parquet.metadata.ThriftStructs;
 import dev.lockstep.parquet.write.PageIndexWriter.ChunkIndexes;
@@ -17,6 +19,7 @@ import java.util.Map;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the {@code FileMetaData} of one file. Field ids are those of parquet.thrift. */
 final class FooterWriter {
@@ -30,13 +33,25 @@ final class FooterWriter {
   private final ByteSink rowGroups;
   private int rowGroupCount;
 
-  FooterWriter(List<Column> columns) {
+  /** Null for a flat file. */
+  private final @Nullable NestedSchema groups;
+
+  FooterWriter(List<Column> columns, boolean hasGroups) {
+    this.groups = hasGroups ? new NestedSchema(columns) : null;
     this.columns = columns;
     this.rowGroups = new ByteSink((columns.size() + 1) * TYPICAL_CHUNK_BYTES);
   }
 
   int getChunkCount() {
     return rowGroupCount * columns.size();
+  }
+
+  boolean hasGroups() {
+    return groups != null;
+  }
+
+  private int getChunksPerRowGroup() {
+    return groups == null ? columns.size() : groups.getChunkCount();
   }
 
   /**
@@ -46,11 +61,14 @@ final class FooterWriter {
    */
   void addRowGroup(List<EncodedChunk> chunks, long offset, List<ChunkIndexes> indexes) {
     CompactWriter writer = new CompactWriter(rowGroups).startStruct();
-    writer.startList(1, TYPE_STRUCT, chunks.size());
+    writer.startList(1, TYPE_STRUCT, getChunksPerRowGroup());
     long chunkOffset = offset;
     long uncompressedBytes = 0;
     for (int index = 0; index < chunks.size(); index++) {
       EncodedChunk chunk = chunks.get(index);
+      if (!chunk.hasPages()) {
+        continue;
+      }
       writer.startStruct().writeLong(2, 0).startStruct(3);
       writeChunkMetadata(chunk, chunkOffset, writer);
       writer.endStruct();
@@ -78,21 +96,27 @@ final class FooterWriter {
     }
   }
 
-  private static void writeChunkMetadata(EncodedChunk chunk, long offset, CompactWriter writer) {
+  private void writeChunkMetadata(EncodedChunk chunk, long offset, CompactWriter writer) {
     PageWriter.Pages pages = chunk.pages();
     boolean hasDictionary = pages.dictionaryBytes() > 0;
-    writer.writeInt(1, ParquetTypes.getPhysicalType(chunk.column().type()).getValue());
+    ColumnType type = chunk.column().type();
+    writer.writeInt(
+        1, ParquetTypes.getPhysicalType(groups == null ? type : type.unwrapLists()).getValue());
     writer.startList(2, TYPE_INT, hasDictionary ? 3 : 2);
     writer.writeElement((hasDictionary ? Encoding.PLAIN : chunk.encoding()).getValue());
     writer.writeElement(Encoding.RLE.getValue());
     if (hasDictionary) {
       writer.writeElement(chunk.encoding().getValue());
     }
+    List<String> path =
+        groups == null ? List.of(chunk.column().getPhysicalName()) : groups.getPath(chunk.column());
+    writer.startList(3, TYPE_BINARY, path.size());
+    for (String name : path) {
+      writer.writeElement(name.getBytes(UTF_8));
+    }
     writer
-        .startList(3, TYPE_BINARY, 1)
-        .writeElement(chunk.column().getPhysicalName().getBytes(UTF_8))
         .writeInt(4, pages.codec().getValue())
-        .writeLong(5, chunk.rowCount())
+        .writeLong(5, chunk.levelCount())
         .writeLong(6, pages.uncompressedBytes())
         .writeLong(7, pages.compressedBytes())
         .writeLong(9, offset + pages.dictionaryBytes());
@@ -111,12 +135,19 @@ final class FooterWriter {
 
   void writeFooter(long rowCount, ByteSink output) {
     CompactWriter writer = new CompactWriter(output).startStruct();
-    writer.writeInt(1, 1).startList(2, TYPE_STRUCT, 1 + columns.size());
-    output.write(SCHEMAS.computeIfAbsent(columns, FooterWriter::encodeSchema));
+    writer
+        .writeInt(1, 1)
+        .startList(
+            2, TYPE_STRUCT, groups == null ? 1 + columns.size() : groups.getElements().size());
+    if (groups == null) {
+      output.write(SCHEMAS.computeIfAbsent(columns, FooterWriter::encodeSchema));
+    } else {
+      groups.getElements().forEach(new ThriftStructs(output)::writeStruct);
+    }
     writer.writeLong(3, rowCount).startList(4, TYPE_STRUCT, rowGroupCount);
     output.write(rowGroups.getArray(), 0, rowGroups.getSize());
-    writer.writeBinary(6, CREATED_BY).startList(7, TYPE_STRUCT, columns.size());
-    for (int index = 0; index < columns.size(); index++) {
+    writer.writeBinary(6, CREATED_BY).startList(7, TYPE_STRUCT, getChunksPerRowGroup());
+    for (int index = 0; index < getChunksPerRowGroup(); index++) {
       // The order that the column's type defines.
       writer.startStruct().startStruct(1).endStruct().endStruct();
     }

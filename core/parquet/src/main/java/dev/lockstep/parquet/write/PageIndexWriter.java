@@ -1,6 +1,7 @@
 package dev.lockstep.parquet.write;
 
 import com.google.common.primitives.ImmutableIntArray;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.metadata.ThriftStructs;
 import java.nio.ByteBuffer;
@@ -50,6 +51,10 @@ final class PageIndexWriter {
   /** Computes the bounds of the pages of the next row group, which has the given {@code rows}. */
   void describeKeys(List<ColumnBuffer> buffers, int[] rows, int start, int end) {
     for (int columnIndex : keyColumnIndexes) {
+      Column column = buffers.get(columnIndex).getColumn();
+      if (column.type().isNested() || column.role() != Column.Role.VALUE) {
+        continue;
+      }
       describePages(buffers.get(columnIndex), rows, start, end)
           .ifPresent(index -> nextKeyIndexes.put(columnIndex, index));
     }
@@ -97,10 +102,12 @@ final class PageIndexWriter {
       List<ChunkIndexes> indexes = new ArrayList<>();
       long chunkOffset = rowGroup.offset;
       for (EncodedChunk chunk : rowGroup.chunks) {
-        indexes.add(
-            new ChunkIndexes(
-                writeIndex(createOffsetIndex(chunk.pages(), chunkOffset), output, outputOffset),
-                keyIndexes.get(indexes.size())));
+        // FooterWriter skips a column without pages.
+        Location offsets =
+            chunk.hasPages()
+                ? writeIndex(createOffsetIndex(chunk.pages(), chunkOffset), output, outputOffset)
+                : new Location(0, 0);
+        indexes.add(new ChunkIndexes(offsets, keyIndexes.get(indexes.size())));
         chunkOffset += chunk.pages().compressedBytes();
       }
       footer.addRowGroup(rowGroup.chunks, rowGroup.offset, indexes);

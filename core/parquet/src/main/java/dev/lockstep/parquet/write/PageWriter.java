@@ -25,7 +25,10 @@ final class PageWriter {
       int dictionaryBytes,
       int compressedBytes,
       long uncompressedBytes,
-      ImmutableIntArray dataPageEnds) {}
+      ImmutableIntArray dataPageEnds) {
+    static final Pages NONE =
+        new Pages(CompressionCodec.UNCOMPRESSED, 0, 0, 0, ImmutableIntArray.of());
+  }
 
   private final ByteSink output;
   private final CompactWriter headers;

@@ -75,7 +75,7 @@ public final class ParquetEncoder {
     this.profile = profile;
     this.output = new ByteSink(MAGIC.length);
     this.columns = List.copyOf(columns);
-    this.footer = new FooterWriter(this.columns);
+    this.footer = new FooterWriter(this.columns, ColumnShredder.writesGroups(columns, profile));
     output.write(MAGIC);
   }
 
@@ -87,7 +87,9 @@ public final class ParquetEncoder {
             values.addObject(row[columnIndex]);
           }
         };
-    if (rows.size() < MIN_PARALLEL_ROW_COUNT || profile == EncodingProfile.FAST) {
+    if (rows.size() < MIN_PARALLEL_ROW_COUNT
+        || profile == EncodingProfile.FAST
+        || footer.hasGroups()) {
       writeRowGroup(rows.size(), filler);
       return;
     }
@@ -98,7 +100,7 @@ public final class ParquetEncoder {
                 index -> {
                   ColumnBuffer values = new ColumnBuffer(columns.get(index), rows.size());
                   filler.accept(values, index);
-                  return EncodedChunk.Buffered.encodeColumn(values);
+                  return EncodedChunk.Buffered.encodeColumn(values, null);
                 })
             .toList());
   }
@@ -113,11 +115,12 @@ public final class ParquetEncoder {
     long offset = getSize();
     PageWriter writer = startRowGroup(groupRowCount);
     ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
+    ColumnShredder shredder = new ColumnShredder(columns, profile);
     List<EncodedChunk> chunks = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       values = values.reuseMemory(columns.get(index));
       filler.accept(values, index);
-      chunks.add(EncodedChunk.encodeColumn(values, profile, writer));
+      chunks.add(EncodedChunk.encodeColumn(values, shredder.shredColumn(values), profile, writer));
     }
     addRowGroup(chunks, offset);
   }
@@ -126,8 +129,12 @@ public final class ParquetEncoder {
   public void writeColumns(List<ColumnBuffer> buffers) {
     long offset = getSize();
     PageWriter writer = startRowGroup(buffers.getFirst().getRowCount());
+    ColumnShredder shredder = new ColumnShredder(columns, profile);
     List<EncodedChunk> chunks = new ArrayList<>(buffers.size());
-    buffers.forEach(values -> chunks.add(EncodedChunk.encodeColumn(values, profile, writer)));
+    buffers.forEach(
+        values ->
+            chunks.add(
+                EncodedChunk.encodeColumn(values, shredder.shredColumn(values), profile, writer)));
     addRowGroup(chunks, offset);
   }
 

@@ -111,7 +111,7 @@ public final class RowGroupLimits {
               ValueSizes.measureChunk(
                       ByteSource.ofFile(channel), column, chunk, rowGroup.getNum_rows())
                   .getMaxLength();
-          checkValueLength(columns.get(column.getIndex()), length);
+          checkValueLength(columns.get(footer.getColumns().indexOf(column)), length);
           maxLength = Math.max(maxLength, length);
         }
       }
@@ -123,13 +123,10 @@ public final class RowGroupLimits {
       FileChannel channel, ParquetFooter footer, List<Column> columns, Path copyPath)
       throws IOException {
     // As in DuckDB's file, every column is optional. The caller checks NOT NULL.
-    List<Column> optionalColumns =
-        columns.stream()
-            .map(column -> new Column(column.id(), column.name(), column.type(), true))
-            .toList();
+    List<Column> optionalColumns = columns.stream().map(Column::toNullable).toList();
     List<ColumnCopier> copiers = new ArrayList<>();
     for (ParquetColumn column : footer.getColumns()) {
-      Column target = optionalColumns.get(column.getIndex());
+      Column target = optionalColumns.get(copiers.size());
       copiers.add(
           ColumnCopier.createUnconverted(
               ByteSource.ofFile(channel), footer, column, target, MIN_STREAMED_PAGE_BYTES));

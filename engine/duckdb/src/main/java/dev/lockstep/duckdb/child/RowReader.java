@@ -7,6 +7,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.duckdb.RowBatch;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.TypeTree;
 import java.sql.Blob;
 import java.sql.Connection;
 import java.sql.ResultSet;

@@ -33,7 +33,9 @@ public final class VectorLayout {
 
   private VectorLayout() {}
 
-  /** The driver's table functions cannot return UUID, JSON or BLOB, so these are text too. */
+  /**
+   * The driver's table functions cannot return UUID, JSON, BLOB or lists, so these are text too.
+   */
   public static boolean isText(ColumnType type) {
     return switch (type.kind()) {
       case VARCHAR, UUID, JSON, BLOB, LIST -> true;
@@ -63,7 +65,7 @@ public final class VectorLayout {
   public static String formatColumns(List<Column> columns) {
     StringJoiner text = new StringJoiner(",");
     for (Column column : columns) {
-      ColumnType type = column.type();
+      ColumnType type = column.type().isNested() ? ColumnType.of(TypeKind.VARCHAR) : column.type();
       text.add(column.name() + " " + type.kind() + " " + type.precision() + " " + type.scale());
     }
     return text.toString();

@@ -28,6 +28,11 @@ final class Casts {
 
   /** Returns whether every vector of {@code source} is already its own cast to {@code target}. */
   static boolean keepsRepresentation(ValueType source, ValueType target) {
+    if (source.isNested() || target.isNested()) {
+      return source.nested() != null
+          && target.nested() != null
+          && source.nested().canWidenTo(target.nested());
+    }
     if (source.isExact() && target.isExact()) {
       return source.scale() == target.scale()
           && (source.isWide()

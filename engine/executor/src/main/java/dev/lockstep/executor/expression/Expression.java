@@ -133,7 +133,7 @@ public sealed interface Expression {
               true;
           case "cast" -> Casts.isTotal(call.getArgumentType(0), call.type);
           case "+", "-", "*", "/" -> call.type.isFloating();
-          default -> false;
+          default -> NestedKernels.isDefined(call.name);
         };
     return !isTotal || call.arguments.stream().anyMatch(Expression::canFail);
   }

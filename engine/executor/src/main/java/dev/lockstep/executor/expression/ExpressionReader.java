@@ -46,8 +46,11 @@ public final class ExpressionReader {
     return switch (type) {
       case "BOUND_REF" -> new ColumnRef(node.path("index").asInt(), readType(node));
       case "VALUE_CONSTANT" -> readConstant(node.path("value"));
-      case "VALUE_PARAMETER" ->
-          new Parameter(Integer.parseInt(node.path("identifier").asText()) - 1, readType(node));
+      case "VALUE_PARAMETER" -> {
+        checkSupported(
+            !readType(node).isNested(), "type " + node.path("return_type").path("id").asText());
+        yield new Parameter(Integer.parseInt(node.path("identifier").asText()) - 1, readType(node));
+      }
       case "BOUND_FUNCTION" -> readFunction(node);
       case "OPERATOR_CAST" ->
           createCall(
@@ -82,6 +85,7 @@ public final class ExpressionReader {
       arguments.add(read(children.path(1)));
       return createCall(TextFunctions.SPLIT_ELEMENT, arguments, readType(node));
     }
+
     return createCall(name, readChildren(node), readType(node));
   }
 
@@ -156,6 +160,7 @@ public final class ExpressionReader {
     if (node.path("is_null").asBoolean()) {
       return new Constant(null, type);
     }
+    checkSupported(!type.isNested(), "type " + node.path("type").path("id").asText());
     checkSupported(
         type.kind() != Kind.BLOB && type.kind() != Kind.UUID, "constant of type " + type);
     return new Constant(
@@ -185,6 +190,9 @@ public final class ExpressionReader {
   static Expression createCall(String name, List<Expression> arguments, ValueType type) {
     if (name.endsWith("cast") && arguments.getFirst().type().equals(type)) {
       return arguments.getFirst();
+    }
+    if (NestedCalls.isNested(new Call(name, arguments, type))) {
+      return NestedCalls.rewriteCall(new Call(name, arguments, type));
     }
     Call call = NumericCalls.rewriteCall(new Call(name, arguments, type));
     if (hasParameter(call)) {

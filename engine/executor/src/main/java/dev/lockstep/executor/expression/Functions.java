@@ -59,6 +59,9 @@ final class Functions {
   }
 
   static Kernel createKernel(Call call) {
+    if (NestedKernels.isDefined(call.name())) {
+      return NestedKernels.createKernel(call);
+    }
     Function<Call, Kernel> factory =
         ALL.factories.getOrDefault(call.name(), INTERNAL_FACTORIES.get(call.name()));
     if (factory == null) {

@@ -66,6 +66,9 @@ final class MemoizingEvaluator implements Evaluator {
     if (!(expression instanceof Call call)) {
       return expression.type().getLayout() == Layout.OBJECTS;
     }
+    if (NestedKernels.isDefined(call.name())) {
+      return false; // Hashing a list costs more than searching it.
+    }
     boolean isCheap =
         switch (call.name()) {
           case "+",

@@ -23,7 +23,17 @@ final class NestedComparisons {
   static boolean hasNestedOperand(JsonNode node) {
     String type = getType(node.path("children").path(0)).path("id").asText();
     return type.equals("TUPLE")
-        || (type.equals("LIST") && ExpressionReader.getFunctionName(node).endsWith("contains"));
+        || (type.equals("LIST")
+            && ExpressionReader.getFunctionName(node).endsWith("contains")
+            && isListOfValues(node.path("children").path(0)));
+  }
+
+  private static boolean isListOfValues(JsonNode node) {
+    String type = node.path("type").asText();
+    return type.equals("OPERATOR_CAST")
+        ? isListOfValues(node.path("children").path(0))
+        : type.equals("VALUE_CONSTANT")
+            || ExpressionReader.getFunctionName(node).equals("list_value");
   }
 
   static Expression readComparison(JsonNode node) {

@@ -32,7 +32,7 @@ final class TextFormats {
       case TIMESTAMPTZ -> value -> formatTimestamp((Long) value) + "+00";
       case INTERVAL -> value -> ((Interval) value).format();
       case BIGNUM -> value -> ((BigDecimal) value).toPlainString();
-      case FLOAT, BLOB -> throw new UnsupportedPlanException("text of " + type);
+      case FLOAT, BLOB, NESTED -> throw new UnsupportedPlanException("text of " + type);
     };
   }
 

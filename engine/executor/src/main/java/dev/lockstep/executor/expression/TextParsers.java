@@ -47,7 +47,8 @@ final class TextParsers {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> text -> parseTemporal(text, type.kind());
       case INTERVAL -> Interval::parse;
       case JSON -> JsonFunctions::checkDocument;
-      case VARCHAR, BLOB, BIGNUM -> throw new UnsupportedPlanException("cast of text to " + type);
+      case VARCHAR, BLOB, BIGNUM, NESTED ->
+          throw new UnsupportedPlanException("cast of text to " + type);
     };
   }
 

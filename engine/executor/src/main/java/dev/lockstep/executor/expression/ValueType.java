@@ -8,6 +8,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Timestamps;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigDecimal;
@@ -15,12 +16,17 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A type that the executor supports. Only a DECIMAL has a precision and a scale. */
-public record ValueType(Kind kind, int precision, int scale) {
+/**
+ * A type that the executor supports. Only a DECIMAL has a precision and a scale.
+ *
+ * @param nested the struct, list or map, without field ids
+ */
+public record ValueType(Kind kind, int precision, int scale, @Nullable ColumnType nested) {
   public static final ValueType BOOLEAN = of(Kind.BOOLEAN);
   public static final ValueType INTEGER = of(Kind.INTEGER);
   public static final ValueType BIGINT = of(Kind.BIGINT);
@@ -50,7 +56,13 @@ public record ValueType(Kind kind, int precision, int scale) {
     DATE,
     TIMESTAMP,
     TIMESTAMPTZ,
-    INTERVAL
+    INTERVAL,
+    /** A value is a ByteString of {@link NestedValues}. */
+    NESTED
+  }
+
+  public ValueType(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, null);
   }
 
   public static ValueType of(Kind kind) {
@@ -58,6 +70,9 @@ public record ValueType(Kind kind, int precision, int scale) {
   }
 
   public static ValueType of(ColumnType type) {
+    if (type.isNested()) {
+      return new ValueType(Kind.NESTED, 0, 0, type.removeIds());
+    }
     return new ValueType(Kind.valueOf(type.kind().name()), type.precision(), type.scale());
   }
 
@@ -66,6 +81,9 @@ public record ValueType(Kind kind, int precision, int scale) {
     JsonNode info = type.path("type_info");
     checkSupported(info.path("collation").asText("").isEmpty(), "collation");
     String alias = info.path("alias").asText("");
+    if (NestedValues.isNested(type)) {
+      return of(NestedValues.readType(type));
+    }
     return new ValueType(
         parseKind(alias.isEmpty() ? type.path("id").asText() : alias),
         info.path("width").asInt(),
@@ -87,7 +105,7 @@ public record ValueType(Kind kind, int precision, int scale) {
   public Layout getLayout() {
     return switch (kind) {
       case FLOAT, DOUBLE -> Layout.DOUBLES;
-      case VARCHAR, JSON, BLOB, UUID, INTERVAL, BIGNUM -> Layout.OBJECTS;
+      case VARCHAR, JSON, BLOB, UUID, INTERVAL, BIGNUM, NESTED -> Layout.OBJECTS;
       default -> Layout.LONGS;
     };
   }
@@ -98,6 +116,19 @@ public record ValueType(Kind kind, int precision, int scale) {
       case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, DECIMAL -> true;
       default -> false;
     };
+  }
+
+  public boolean isNested() {
+    return nested != null;
+  }
+
+  /** Returns the type of a column with these values, unless no column can have it. */
+  public Optional<ColumnType> findColumnType() {
+    return nested != null
+        ? Optional.of(nested)
+        : Enums.getIfPresent(TypeKind.class, kind.name())
+            .toJavaUtil()
+            .map(found -> new ColumnType(found, precision, scale));
   }
 
   public boolean isFloating() {
@@ -176,6 +207,7 @@ public record ValueType(Kind kind, int precision, int scale) {
       case TIMESTAMPTZ ->
           convertTemporal((Long) value, Instant.MIN, Instant.MAX, Timestamps::toInstant);
       case INTERVAL -> ((Interval) value).format();
+      case NESTED -> new NestedValues(this).toResultValue(value);
       case BIGINT, DOUBLE, VARCHAR, JSON, UUID -> value;
     };
   }
@@ -201,6 +233,9 @@ public record ValueType(Kind kind, int precision, int scale) {
   /** Returns the SQL spelling, such as {@code DECIMAL(18,2)}. */
   @Override
   public String toString() {
+    if (nested != null) {
+      return nested.toString();
+    }
     return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
   }
 }

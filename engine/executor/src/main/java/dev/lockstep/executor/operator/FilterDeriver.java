@@ -104,6 +104,7 @@ public final class FilterDeriver {
               PlanNode.Project _,
               PlanNode.Sort _,
               PlanNode.Union _,
+              PlanNode.Unnest _,
               PlanNode.Series _ ->
               true;
           case PlanNode.Join join -> !join.type().isAsOf();

@@ -367,6 +367,8 @@ public final class PlanExecution implements BatchSource {
       case PlanNode.Union union ->
           new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
       case PlanNode.Series series -> new SeriesOperator(series, this);
+      case PlanNode.Unnest unnest ->
+          new UnnestOperator(createOperator(unnest.input()), unnest.lists(), this);
       case PlanNode.With with -> {
         Operator definition = createOperator(with.definition());
         ctes.put(

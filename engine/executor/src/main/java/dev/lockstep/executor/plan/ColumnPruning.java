@@ -98,6 +98,7 @@ final class ColumnPruning {
                 input.node, input.remapAll(series.arguments()), series.includesStop()),
             input.remapAll(outputs));
       }
+      case PlanNode.Unnest unnest -> pruneUnnest(unnest, required, outputs);
       case PlanNode.With with -> {
         PlanNode body = pruneNode(with.body(), required);
         BitSet columns = cteColumns.getOrDefault(with.id(), new BitSet());
@@ -231,6 +232,20 @@ final class ColumnPruning {
         Expressions.rewriteAll(
             join.conditions(), condition -> Expressions.compactColumns(condition, columns)),
         compactColumnRefs(outputs, columns));
+  }
+
+  /** Every list stays, since any of them can be the longest. */
+  private PlanNode pruneUnnest(PlanNode.Unnest unnest, BitSet required, List<ColumnRef> outputs) {
+    List<ColumnRef> inputColumns = unnest.input().listColumnRefs();
+    Input input =
+        pruneInput(
+            unnest.input(),
+            Iterables.concat(selectElements(inputColumns, required, 0), unnest.lists()));
+    BitSet kept = (BitSet) input.columns.clone();
+    kept.set(inputColumns.size(), inputColumns.size() + unnest.lists().size());
+    return createProjection(
+        new PlanNode.Unnest(input.node, input.remapAll(unnest.lists())),
+        List.copyOf(compactColumnRefs(outputs, kept)));
   }
 
   private PlanNode pruneWindow(PlanNode.Window window, BitSet required, List<ColumnRef> outputs) {

@@ -94,7 +94,14 @@ final class FilterPushdown {
           new PlanNode.Union(
               union.inputs().stream().map(input -> pushConjuncts(input, conjuncts)).toList(),
               union.types());
-      case PlanNode.Series series -> pushThroughSeries(series, conjuncts);
+      case PlanNode.Series series ->
+          pushThroughRepetition(
+              series.input(),
+              conjuncts,
+              input -> new PlanNode.Series(input, series.arguments(), series.includesStop()));
+      case PlanNode.Unnest unnest ->
+          pushThroughRepetition(
+              unnest.input(), conjuncts, input -> new PlanNode.Unnest(input, unnest.lists()));
       case PlanNode.With with -> pushIntoCte(with, conjuncts);
       case PlanNode.CteScan scan -> {
         cteConjuncts.computeIfAbsent(scan.id(), _ -> new ArrayList<>()).add(conjuncts);
@@ -126,14 +133,16 @@ final class FilterPushdown {
     return addFilter(parentFactory.apply(pushConjuncts(input, pushed)), kept);
   }
 
-  private PlanNode pushThroughSeries(PlanNode.Series series, List<Expression> conjuncts) {
-    int columnCount = series.input().listTypes().size();
+  /** Pushes through a node that repeats the rows of {@code input} and appends columns. */
+  private PlanNode pushThroughRepetition(
+      PlanNode input, List<Expression> conjuncts, UnaryOperator<PlanNode> nodeFactory) {
+    int columnCount = input.listTypes().size();
     return pushThrough(
-        series.input(),
+        input,
         conjuncts,
         conjunct ->
             Optional.of(conjunct).filter(_ -> Expressions.readsOnlyBefore(conjunct, columnCount)),
-        input -> new PlanNode.Series(input, series.arguments(), series.includesStop()));
+        nodeFactory);
   }
 
   private static Optional<Expression> keepIfOnPartitionKeys(

@@ -21,6 +21,9 @@ record InputScope(List<ValueType> types) {
   private static final Set<String> ORDER_INSENSITIVE_FUNCTIONS =
       Set.of("count", "sum", "avg", "min", "max");
 
+  private static final Set<String> COPYING_FUNCTIONS =
+      Set.of("count", "any_value", "first", "last", "arg_max", "arg_min", "max_by", "min_by");
+
   Expression readExpression(JsonNode node) {
     // A mismatch would mean that DuckDB lays out an operator's columns differently.
     return ExpressionReader.read(node)
@@ -44,6 +47,7 @@ record InputScope(List<ValueType> types) {
 
   /** Intervals with different fields can be equal. */
   static Expression checkKey(Expression key) {
+    checkSupported(!key.type().isNested(), "nested value as a key");
     checkSupported(
         key.type().kind() != Kind.INTERVAL
             || (key instanceof Expression.Call call && call.name().equals("normalized_interval")),
@@ -56,11 +60,27 @@ record InputScope(List<ValueType> types) {
     for (JsonNode order : array) {
       keys.add(
           new SortKey(
-              readExpression(order.path("expression")),
+              checkScalar(readExpression(order.path("expression"))),
               readFlag(order.path("type"), "DESCENDING", "ASCENDING"),
               readFlag(order.path("null_order"), "NULLS FIRST", "NULLS LAST")));
     }
     return keys;
+  }
+
+  /** Nested values are encoded, so only operators that merely copy them can take them. */
+  private static Expression checkScalar(Expression value) {
+    checkSupported(!value.type().isNested(), "comparison of nested values");
+    return value;
+  }
+
+  private static AggregateCall checkNested(AggregateCall call) {
+    boolean copiesFirst = !call.distinct() && COPYING_FUNCTIONS.contains(call.name());
+    call.arguments().stream().skip(copiesFirst ? 1 : 0).forEach(InputScope::checkScalar);
+    checkSupported(
+        !call.type().isNested()
+            || (copiesFirst && call.type().equals(call.arguments().getFirst().type())),
+        "type LIST");
+    return call;
   }
 
   private static boolean readFlag(JsonNode node, String trueText, String falseText) {
@@ -98,14 +118,15 @@ record InputScope(List<ValueType> types) {
           "aggregate " + name);
       option = ExpressionReader.readConstant(data.path("quantiles").path(0));
     }
-    return new AggregateCall(
-        name,
-        option == null ? arguments : arguments.subList(0, 1),
-        ValueType.fromJson(node.path("return_type")),
-        distinct,
-        filter.isObject() ? readFilter(filter) : null,
-        ORDER_INSENSITIVE_FUNCTIONS.contains(name) ? List.of() : readSortKeys(orders),
-        option);
+    return checkNested(
+        new AggregateCall(
+            name,
+            option == null ? arguments : arguments.subList(0, 1),
+            ValueType.fromJson(node.path("return_type")),
+            distinct,
+            filter.isObject() ? readFilter(filter) : null,
+            ORDER_INSENSITIVE_FUNCTIONS.contains(name) ? List.of() : readSortKeys(orders),
+            option));
   }
 
   private @Nullable Expression readFilter(JsonNode node) {
@@ -135,7 +156,8 @@ record InputScope(List<ValueType> types) {
                 null);
     boolean ignoresNulls = node.path("ignore_nulls").asBoolean();
     checkSupported(!ignoresNulls || name.endsWith("_value"), "IGNORE NULLS in " + name);
-    return new WindowCall(function, readBound(node, "start"), readBound(node, "end"), ignoresNulls);
+    return new WindowCall(
+        checkNested(function), readBound(node, "start"), readBound(node, "end"), ignoresNulls);
   }
 
   private WindowCall.Bound readBound(JsonNode node, String field) {

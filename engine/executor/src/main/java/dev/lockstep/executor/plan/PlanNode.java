@@ -3,6 +3,7 @@ package dev.lockstep.executor.plan;
 import com.google.common.collect.Lists;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.NestedCalls;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.format.schema.Column;
 import java.util.ArrayList;
@@ -129,6 +130,9 @@ public sealed interface PlanNode {
   record Series(PlanNode input, List<Expression> arguments, boolean includesStop)
       implements PlanNode {}
 
+  /** Repeats each row for the elements of its longest list, and appends one element of each. */
+  record Unnest(PlanNode input, List<Expression> lists) implements PlanNode {}
+
   /**
    * Returns {@code body}, in which each {@link CteScan} of {@code id} reads one evaluation of
    * {@code definition}.
@@ -154,6 +158,7 @@ public sealed interface PlanNode {
       case Window window -> List.of(window.input);
       case Union union -> union.inputs;
       case Series series -> List.of(series.input);
+      case Unnest unnest -> List.of(unnest.input);
       case With with -> List.of(with.definition, with.body);
     };
   }
@@ -184,6 +189,9 @@ public sealed interface PlanNode {
       case Union union -> union.types;
       case Series series ->
           Expressions.concat(series.input.listTypes(), List.of(series.arguments.getFirst().type()));
+      case Unnest unnest ->
+          Expressions.concat(
+              unnest.input.listTypes(), Lists.transform(unnest.lists, NestedCalls::getElementType));
       case With with -> with.body.listTypes();
       case CteScan scan -> listTypes(scan.outputs);
     };
@@ -198,7 +206,7 @@ public sealed interface PlanNode {
     return createColumnRefs(listTypes());
   }
 
-  private static List<ColumnRef> createColumnRefs(List<ValueType> types) {
+  static List<ColumnRef> createColumnRefs(List<ValueType> types) {
     return IntStream.range(0, types.size()).mapToObj(i -> new ColumnRef(i, types.get(i))).toList();
   }
 }

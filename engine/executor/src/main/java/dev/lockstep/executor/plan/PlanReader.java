@@ -14,6 +14,8 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -106,8 +108,16 @@ final class PlanReader {
       case "LIMIT" -> readLimit(node, input);
       case "WINDOW" -> readWindow(expressions, input, scope);
       case "UNNEST" -> {
-        checkSupported(expressions.size() == 1, "operator UNNEST");
         JsonNode list = expressions.path(0).path("child");
+        if (!ExpressionReader.getFunctionName(list).matches("list_value|generate_series|range")) {
+          yield createUnnest(
+              input,
+              expressions
+                  .valueStream()
+                  .map(call -> scope.readExpression(call.path("child")))
+                  .toList());
+        }
+        checkSupported(expressions.size() == 1, "operator UNNEST");
         if (ExpressionReader.getFunctionName(list).equals("list_value")
             && !list.path("children").isEmpty()
             && hasOneRow(node)) {
@@ -133,6 +143,17 @@ final class PlanReader {
       }
       default -> throw new UnsupportedPlanException("operator " + type);
     };
+  }
+
+  static PlanNode createUnnest(PlanNode input, List<Expression> lists) {
+    for (Expression list : lists) {
+      ColumnType type = list.type().nested();
+      // Only a table has such values, and only its plans are expanded to leaves.
+      checkSupported(
+          type != null && type.kind() == TypeKind.LIST && !list.listColumns().isEmpty(),
+          "operator UNNEST");
+    }
+    return new PlanNode.Unnest(input, lists);
   }
 
   private static boolean hasOneRow(JsonNode parent) {
@@ -209,6 +230,9 @@ final class PlanReader {
 
   /** Inlines a CTE that has one reference, or that is cheaper to scan again than to materialize. */
   private PlanNode readCte(JsonNode node) {
+    if (LateralUnnest.isMatch(node)) {
+      return LateralUnnest.readJoin(node, readChild(node, 0), this);
+    }
     int id = node.path("table_index").asInt();
     long referenceCount =
         node.findValues("cte_index").stream().filter(index -> index.asInt() == id).count();

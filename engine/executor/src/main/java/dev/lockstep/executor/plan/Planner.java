@@ -44,7 +44,8 @@ public final class Planner {
     return Optional.of(
         optimizePlan(
             new PlanReader(tables, callChecker, aggregateRewriter)
-                .readNode(root.path("plans").path(0))));
+                .readNode(root.path("plans").path(0)),
+            tables));
   }
 
   /**
@@ -56,11 +57,15 @@ public final class Planner {
     List<PlanNode> subtrees =
         new PartialPlanReader(tables, callChecker)
             .readSubtrees(parseJson(json).path("plans").path(0));
-    return new PlanNode.Union(subtrees.stream().map(Planner::optimizePlan).toList(), List.of());
+    return new PlanNode.Union(
+        subtrees.stream().map(subtree -> optimizePlan(subtree, tables)).toList(), List.of());
   }
 
-  private static PlanNode optimizePlan(PlanNode plan) {
-    return ColumnPruning.prunePlan(FilterPushdown.rewritePlan(plan));
+  private static PlanNode optimizePlan(PlanNode plan, List<StubTable> tables) {
+    boolean isNested =
+        tables.stream().anyMatch(table -> table.columns().stream().anyMatch(Column::isNested));
+    return ColumnPruning.prunePlan(
+        FilterPushdown.rewritePlan(isNested ? LeafExpansion.expandPlan(plan) : plan));
   }
 
   /** Rewrites the NaN constants of a serialized plan as Jackson expects them. */

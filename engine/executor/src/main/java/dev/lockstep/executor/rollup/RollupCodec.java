@@ -1,5 +1,7 @@
 package dev.lockstep.executor.rollup;
 
+import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.executor.expression.Expression;
@@ -11,6 +13,7 @@ import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.RollupProtos;
+import dev.lockstep.format.schema.ColumnType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -73,10 +76,13 @@ final class RollupCodec {
   }
 
   private static RollupProtos.Expression encodeExpression(Expression expression) {
-    ValueType type = expression.type();
+    ColumnType nested = expression.type().nested();
+    checkSupported(nested == null || !nested.unwrapLists().isNested(), "whole struct or map");
+    ValueType type = nested == null ? expression.type() : ValueType.of(nested.unwrapLists());
     var proto =
         RollupProtos.Expression.newBuilder()
             .setTypeName(type.kind().name())
+            .setListDepth(nested == null ? 0 : nested.getListDepth())
             .setPrecision(type.precision())
             .setScale(type.scale());
     switch (expression) {
@@ -109,6 +115,9 @@ final class RollupCodec {
     ValueType type =
         new ValueType(
             ValueType.Kind.valueOf(proto.getTypeName()), proto.getPrecision(), proto.getScale());
+    for (int depth = 0; depth < proto.getListDepth(); depth++) {
+      type = ValueType.of(ColumnType.ofList(type.findColumnType().orElseThrow()));
+    }
     return switch (proto.getKindCase()) {
       case COLUMN_ID -> new ColumnRef(-proto.getColumnId(), type);
       case FUNCTION ->

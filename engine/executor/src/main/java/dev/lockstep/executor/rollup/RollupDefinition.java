@@ -3,7 +3,6 @@ package dev.lockstep.executor.rollup;
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Enums;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -21,7 +20,6 @@ import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableSchema;
-import dev.lockstep.format.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,9 +79,7 @@ public final class RollupDefinition {
   }
 
   public static Optional<ColumnType> findColumnType(ValueType type) {
-    return Enums.getIfPresent(TypeKind.class, type.kind().name())
-        .toJavaUtil()
-        .map(kind -> new ColumnType(kind, type.precision(), type.scale()));
+    return type.findColumnType().filter(found -> !found.isNested());
   }
 
   private static Column createColumn(int id, ValueType type) {

@@ -6,6 +6,7 @@ import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.reader.ColumnTasks;
 import dev.lockstep.input.value.ValueConverter;
+import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.staging.ColumnBatch;
@@ -42,6 +43,9 @@ public final class ArrowColumnReader implements ColumnReader {
   public ArrowColumnReader(
       ArrowCursor firstBatch, Batches laterBatches, TableSchema schema, InputOptions options) {
     var columnsByIndex = new ColumnMatcher(schema).getColumns(firstBatch.getNames());
+    if (columnsByIndex.values().stream().anyMatch(Column::isNested)) {
+      throw new InvalidInputException("a nested column is read row by row");
+    }
     this.columns = columnsByIndex.values().asList();
     this.vectorIndexes = columnsByIndex.keySet().asList();
     this.converter = new ValueConverter(schema, options);

@@ -35,7 +35,7 @@ public record CsvRows(InputFile file, InputOptions options) implements RowSource
 
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
-    if (!hasPlainOptions()) {
+    if (!hasPlainOptions() || schema.hasNestedColumns()) {
       return Optional.empty();
     }
     ColumnMatcher matcher = new ColumnMatcher(schema);

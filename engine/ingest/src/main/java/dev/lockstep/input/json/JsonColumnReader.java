@@ -3,6 +3,7 @@ package dev.lockstep.input.json;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
+import dev.lockstep.input.value.NestedConverter;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import dev.lockstep.parquet.write.ColumnReader;
@@ -10,6 +11,7 @@ import dev.lockstep.staging.ColumnMatcher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts pages of JSON rows to all columns of a table. Only the options for times apply. */
@@ -25,6 +27,7 @@ final class JsonColumnReader implements ColumnReader {
   private final Pages pages;
   private final ColumnMatcher matcher;
   private final ValueConverter converter;
+  private final Map<Integer, NestedConverter> nestedConverters;
   private List<String> matchedNames = List.of();
   private int[] columnIndexes = {};
   private @Nullable JsonPage page;
@@ -38,6 +41,7 @@ final class JsonColumnReader implements ColumnReader {
     this.pages = pages;
     this.matcher = new ColumnMatcher(schema);
     this.converter = new ValueConverter(schema, options);
+    this.nestedConverters = NestedConverter.createAll(schema, converter);
   }
 
   @Override
@@ -60,10 +64,20 @@ final class JsonColumnReader implements ColumnReader {
       JsonPage.Run rows = run.sliceRows(copiedRowCount, count);
       for (int fieldIndex = 0; fieldIndex < columnIndexes.length; fieldIndex++) {
         if (columnIndexes[fieldIndex] != ColumnMatcher.IGNORED) {
-          ColumnBuffer buffer = buffers.get(columnIndexes[fieldIndex]);
-          buffer.padWithNulls(rowCount);
-          source.copyField(rows, fieldIndex, converter, buffer);
-          isFull |= buffer.getWritableRowCount() == 0;
+          int index = columnIndexes[fieldIndex];
+          NestedConverter nested = nestedConverters.isEmpty() ? null : nestedConverters.get(index);
+          int endIndex = index + (nested == null ? 1 : nested.getLeafCount());
+          for (int leaf = index; leaf < endIndex; leaf++) {
+            buffers.get(leaf).padWithNulls(rowCount);
+          }
+          if (nested == null) {
+            source.copyField(rows, fieldIndex, converter, buffers.get(index));
+          } else {
+            source.copyNestedField(rows, fieldIndex, nested, buffers.subList(index, endIndex));
+          }
+          for (int leaf = index; leaf < endIndex; leaf++) {
+            isFull |= buffers.get(leaf).getWritableRowCount() == 0;
+          }
         }
       }
       rowCount += count;

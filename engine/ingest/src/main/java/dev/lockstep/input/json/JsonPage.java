@@ -12,6 +12,7 @@ import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.reader.RowFingerprint;
 import dev.lockstep.input.value.AsciiValues;
 import dev.lockstep.input.value.JsonText;
+import dev.lockstep.input.value.NestedConverter;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.write.ColumnBuffer;
 import java.io.IOException;
@@ -302,6 +303,17 @@ final class JsonPage {
       target.addLong(slots[index]);
     }
     return true;
+  }
+
+  void copyNestedField(
+      Run run, int fieldIndex, NestedConverter converter, List<ColumnBuffer> leaves) {
+    @Nullable Object[] values = new Object[leaves.size()];
+    for (int rowIndex = 0; rowIndex < run.rowCount; rowIndex++) {
+      converter.convertValue(getValue(run.getValueIndex(rowIndex, fieldIndex)), values, 0);
+      for (int leaf = 0; leaf < values.length; leaf++) {
+        leaves.get(leaf).addObject(values[leaf]);
+      }
+    }
   }
 
   /** Copies the common pairs of JSON and column type without an object. */

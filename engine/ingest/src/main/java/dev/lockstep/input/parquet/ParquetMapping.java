@@ -1,14 +1,20 @@
 package dev.lockstep.input.parquet;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.reader.ImpliedColumn;
 import dev.lockstep.input.reader.InputFile;
 import dev.lockstep.input.reader.PandasIndex;
+import dev.lockstep.parquet.InvalidInputException;
+import dev.lockstep.parquet.metadata.ParquetColumn;
 import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.staging.ColumnMatcher;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -27,8 +33,51 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
     List<String> names = footer.getColumnNames();
     List<ImpliedColumn> implied =
         ImpliedColumn.selectOmitted(listImpliedColumns(file, footer), names, matcher);
-    return new ParquetMapping(
-        matcher.getColumns(ImpliedColumn.appendNames(names, implied)), implied);
+    ImmutableMap<Integer, Column> columns =
+        matcher.getColumns(ImpliedColumn.appendNames(names, implied));
+    boolean isNested =
+        footer.hasNestedColumns() || columns.values().stream().anyMatch(Column::isNested);
+    return new ParquetMapping(isNested ? mapLeaves(footer, columns) : columns, implied);
+  }
+
+  /**
+   * Maps the leaf columns of the file, given the declared column of each top-level field.
+   *
+   * @throws InvalidInputException if the values must be read row by row
+   */
+  private static ImmutableMap<Integer, Column> mapLeaves(
+      ParquetFooter footer, Map<Integer, Column> declared) {
+    int fieldCount = footer.getColumnNames().size();
+    List<Column> leaves = new ArrayList<>();
+    declared.forEach(
+        (index, column) ->
+            leaves.addAll(index < fieldCount ? LeafColumns.listLeaves(column) : List.of()));
+    ImmutableMap.Builder<Integer, Column> columns = ImmutableMap.builder();
+    int leafCount = footer.getColumns().size();
+    for (int index = 0; index < leafCount; index++) {
+      ParquetColumn source = footer.getColumns().get(index);
+      List<Column> matches =
+          leaves.stream()
+              .filter(leaf -> Ascii.equalsIgnoreCase(leaf.name(), source.getName()))
+              .toList();
+      checkByColumn(matches.size() == 1 && source.canBeReadAs(matches.getFirst()));
+      leaves.remove(matches.getFirst());
+      columns.put(index, matches.getFirst());
+    }
+    declared.forEach(
+        (index, column) -> {
+          if (index >= fieldCount) {
+            checkByColumn(!column.isNested());
+            columns.put(leafCount + index - fieldCount, column);
+          }
+        });
+    return columns.buildOrThrow();
+  }
+
+  private static void checkByColumn(boolean condition) {
+    if (!condition) {
+      throw new InvalidInputException("a nested field needs a conversion");
+    }
   }
 
   /**

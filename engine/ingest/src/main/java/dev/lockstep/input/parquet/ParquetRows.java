@@ -69,7 +69,7 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     ParquetFooter footer;
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       footer = ParquetFooter.read(channel);
-      if (footer.getRowCount() < MIN_BULK_ROW_COUNT) {
+      if (footer.getRowCount() < MIN_BULK_ROW_COUNT || needsFlattening(footer, schema)) {
         return Optional.empty();
       }
       PageMemory.checkCopiersFit(channel, footer);
@@ -86,7 +86,8 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       footer = ParquetFooter.read(channel);
       if (footer.getRowCount() > ColumnBatch.getMaxRowCount(schema)
-          || footer.getUncompressedBytes() > ColumnBatch.MAX_INPUT_BYTES) {
+          || footer.getUncompressedBytes() > ColumnBatch.MAX_INPUT_BYTES
+          || needsFlattening(footer, schema)) {
         return Optional.empty();
       }
       PageMemory.checkCopiersFit(channel, footer);
@@ -104,9 +105,13 @@ public record ParquetRows(InputFile file, InputOptions options) implements RowSo
 
   @Override
   public Optional<LocalParquet> findLocalParquet(TableSchema schema) {
-    return options.times().equals(TimeOptions.DEFAULT)
+    return options.times().equals(TimeOptions.DEFAULT) && !schema.hasNestedColumns()
         ? inspectFile(schema, Math.max(MIN_BULK_ROW_COUNT, ColumnBatch.getMaxRowCount(schema) + 1))
         : Optional.empty();
+  }
+
+  private static boolean needsFlattening(ParquetFooter footer, TableSchema schema) {
+    return footer.hasNestedColumns() && !schema.hasNestedColumns();
   }
 
   /** A column copier takes stored timestamps unchanged. */

@@ -1,10 +1,13 @@
 package dev.lockstep.input.reader;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.value.InputFailures;
+import dev.lockstep.input.value.NestedConverter;
 import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.staging.ColumnMatcher;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The part that all readers share: conversion to column types, and positions in errors. */
@@ -31,6 +35,7 @@ public abstract class ConvertingReader implements RowReader {
 
   private long rowIndex;
   private ValueConverter converter;
+  private Map<Integer, NestedConverter> nestedConverters;
 
   protected ConvertingReader(TableSchema schema, InputOptions options) {
     this.schema = schema;
@@ -38,6 +43,7 @@ public abstract class ConvertingReader implements RowReader {
     this.matcher = new ColumnMatcher(schema);
     this.ignoresUnknownColumns = options.ignoresUnknownColumns();
     this.converter = new ValueConverter(schema, options);
+    this.nestedConverters = NestedConverter.createAll(schema, converter);
   }
 
   /** Returns the next result of {@link #convertRow}, or null at the end. Opens input lazily. */
@@ -89,11 +95,12 @@ public abstract class ConvertingReader implements RowReader {
   /** Returns the column of the value at {@code valueIndex}, or null if that value is ignored. */
   protected final @Nullable Column findColumn(int valueIndex) {
     int index = columnIndexes[valueIndex];
-    return index == ColumnMatcher.IGNORED ? null : columns.get(index);
+    return index == ColumnMatcher.IGNORED ? null : matcher.getColumn(index);
   }
 
   protected final void setOptions(InputOptions options) {
     converter = new ValueConverter(schema, options);
+    nestedConverters = NestedConverter.createAll(schema, converter);
   }
 
   /** Returns a row of the table, given {@code values} in the order of {@link #setColumnNames}. */
@@ -105,9 +112,14 @@ public abstract class ConvertingReader implements RowReader {
           i < storedCount
               ? values[i]
               : impliedColumns.get(i - storedCount).values().apply(rowIndex);
-      Column column = findColumn(i);
-      if (value != null && column != null) {
-        row[columnIndexes[i]] = converter.convertValue(value, column);
+      int index = columnIndexes[i];
+      if (value == null || index == ColumnMatcher.IGNORED) {
+        continue;
+      }
+      if (columns.get(index).isNested()) {
+        requireNonNull(nestedConverters.get(index)).convertValue(value, row, index);
+      } else {
+        row[index] = converter.convertValue(value, columns.get(index));
       }
     }
     rowIndex++;

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.read.NestedValue;
 import java.io.IOException;
@@ -62,6 +64,49 @@ public record JsonText(String text) {
       throw InputFailures.describeFailure(e);
     }
     return new NestedValue.Struct(names, values);
+  }
+
+  /** Returns an array or object with all its levels parsed, and any other value as it is. */
+  static @Nullable Object parseDocument(String text, ColumnType type) {
+    try (JsonParser parser = NON_FINITE_FACTORY.createParser(text)) {
+      boolean hasValue = parser.nextToken() != null;
+      Object value = hasValue ? parseNested(parser, type) : null;
+      if (!hasValue || parser.nextToken() != null) {
+        throw new InvalidInputException("it is not exactly one JSON value");
+      }
+      return value;
+    } catch (IOException e) {
+      throw InputFailures.describeFailure(e);
+    }
+  }
+
+  /**
+   * Parses only as many levels as {@code type} has, so that a field of type JSON keeps its text.
+   */
+  private static @Nullable Object parseNested(JsonParser parser, @Nullable ColumnType type)
+      throws IOException {
+    boolean isArray = parser.hasToken(JsonToken.START_ARRAY);
+    if (type == null
+        || !type.isNested()
+        || !parser.currentToken().isStructStart()
+        || (isArray ? type.kind() == TypeKind.STRUCT : type.kind() == TypeKind.LIST)) {
+      return parseValue(parser);
+    }
+    List<String> names = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
+    while (!parser.nextToken().isStructEnd()) {
+      if (!isArray) {
+        names.add(parser.currentName());
+        parser.nextToken();
+      }
+      ColumnType childType =
+          type.kind() == TypeKind.STRUCT
+              ? type.findField(names.getLast()).map(ColumnType.Field::type).orElse(null)
+              : type.getElementType();
+      // An array for a map has pairs.
+      values.add(parseNested(parser, isArray && type.kind() == TypeKind.MAP ? null : childType));
+    }
+    return isArray ? new NestedValue.Array(values) : new NestedValue.Struct(names, values);
   }
 
   /** Reads the array or object at the current token of {@code parser}. */

@@ -1,8 +1,11 @@
 package dev.lockstep.input.value;
 
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.ListReader;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.input.InputOptions;
@@ -11,13 +14,18 @@ import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.codec.Utf8;
 import dev.lockstep.parquet.read.NestedValue;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values of any input format to column types, and refuses to lose information. */
@@ -29,12 +37,18 @@ public final class ValueConverter {
   private final TextValues textValues;
   private final List<Integer> primaryKey;
   private final TimeOptions times;
+  private final boolean ignoresUnknownFields;
+
+  /** Most rows of a map have the keys of the row before. */
+  private final Map<Column, ByteString> lastCheckedLists = new ConcurrentHashMap<>();
+
   private final @Nullable EpochTimes epochTimes;
 
   public ValueConverter(TableSchema schema, InputOptions options) {
     this.textValues = new TextValues(options);
     this.primaryKey = schema.primaryKey();
     this.times = options.times();
+    this.ignoresUnknownFields = options.ignoresUnknownColumns();
     ChronoUnit epochUnit = times.epochUnit();
     this.epochTimes = epochUnit == null ? null : new EpochTimes(epochUnit);
   }
@@ -42,6 +56,10 @@ public final class ValueConverter {
   /** Returns whether a value without an offset is not in UTC, so that it cannot be copied. */
   public boolean appliesTimeZone(Column column) {
     return times.zone() != null && column.type().kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  boolean ignoresUnknownFields() {
+    return ignoresUnknownFields;
   }
 
   private static boolean isTimestamp(Column column) {
@@ -54,7 +72,25 @@ public final class ValueConverter {
     return isTimestamp(column) && primaryKey.contains(column.id());
   }
 
+  /** Converts a scalar. {@link NestedConverter} converts the values of nested columns. */
   public Object convertValue(Object input, Column column) {
+    try {
+      return convertScalar(input, column);
+    } catch (InvalidInputException e) {
+      throw e.withPosition("column '%s'".formatted(column.name()));
+    }
+  }
+
+  Object convertScalar(Object input, Column column) {
+    if (column.type().isNested()) {
+      // A copier of a Parquet column has encoded the list.
+      ByteString list = ByteString.copyFrom((byte[]) input);
+      if (!list.equals(lastCheckedLists.get(column))) {
+        checkElements(new ListReader(list), column, column.type().getElementType());
+        lastCheckedLists.put(column, list);
+      }
+      return input;
+    }
     if (input instanceof NestedValue nested) {
       return convertNestedValue(nested, column);
     }
@@ -72,21 +108,42 @@ public final class ValueConverter {
           ? textValues.parseText(text, column.type())
           : convertTypedValue(value, column.type());
     } catch (InvalidInputException e) {
-      throw describeFailure(input, column.type(), e)
-          .withPosition("column '%s'".formatted(column.name()));
+      throw describeFailure(input, column.type(), e);
+    }
+  }
+
+  /** Refuses an element outside its type's range or syntax, and a NULL or repeated key of a map. */
+  private void checkElements(ListReader list, Column column, ColumnType type) {
+    Set<Object> keys = new HashSet<>();
+    for (; list.hasElement(); list.skipElement()) {
+      if (type.isNested()) {
+        if (!list.isNull()) {
+          checkElements(list.openList(), column, type.getElementType());
+        }
+        continue;
+      }
+      Object value = list.getValue(type.kind());
+      if (column.role() == Column.Role.MAP_KEY
+          && (value == null
+              || !keys.add(value instanceof Double number ? Value.ofDouble(number) : value))) {
+        throw new InvalidInputException("a map has a NULL or repeated key");
+      }
+      if (value != null && type.kind() == TypeKind.DECIMAL) {
+        var _ =
+            Numbers.toDecimal(new BigDecimal(new BigInteger(value.toString()), type.scale()), type);
+      } else if (value != null
+          && (type.kind() == TypeKind.SMALLINT || type.kind() == TypeKind.JSON)) {
+        var _ = convertScalar(value, column.withType(type));
+      }
     }
   }
 
   private Object convertNestedValue(NestedValue value, Column column) {
-    try {
-      if (column.type().kind() != TypeKind.JSON) {
-        throw new InvalidInputException(
-            "the value is nested, which needs the type JSON instead of " + column.type());
-      }
-      return textValues.parseText(NestedJson.formatValue(value), column.type());
-    } catch (InvalidInputException e) {
-      throw e.withPosition("column '%s'".formatted(column.name()));
+    if (column.type().kind() != TypeKind.JSON) {
+      throw new InvalidInputException(
+          "the value is nested, which needs a nested type or JSON instead of " + column.type());
     }
+    return textValues.parseText(NestedJson.formatValue(value), column.type());
   }
 
   static InvalidInputException describeFailure(

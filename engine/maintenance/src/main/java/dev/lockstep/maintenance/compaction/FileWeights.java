@@ -230,6 +230,9 @@ final class FileWeights {
   }
 
   static String renderLength(Column stringColumn) {
+    if (stringColumn.type().isNested()) {
+      return "strlen(%s::VARCHAR)".formatted(stringColumn.getPhysicalName());
+    }
     return "%s(%s)"
         .formatted(
             stringColumn.type().kind() == TypeKind.BLOB ? "octet_length" : "strlen",

@@ -212,7 +212,7 @@ final class TableRewriter {
 
   private static Column replaceJsonType(Column column) {
     return column.type().kind() == TypeKind.JSON
-        ? new Column(column.id(), column.name(), ColumnType.of(TypeKind.VARCHAR), column.nullable())
+        ? column.withType(ColumnType.of(TypeKind.VARCHAR))
         : column;
   }
 

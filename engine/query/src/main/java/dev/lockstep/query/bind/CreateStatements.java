@@ -23,7 +23,7 @@ final class CreateStatements {
 
   static String renderTable(TableName name, TableSchema schema, Relation.Policies policies) {
     List<String> elements = new ArrayList<>();
-    schema.columns().forEach(column -> elements.add(renderColumn(column)));
+    schema.declaredColumns().forEach(column -> elements.add(renderColumn(column)));
     if (schema.hasPrimaryKey()) {
       elements.add("PRIMARY KEY " + renderNames(schema, schema.primaryKey()));
     }

@@ -374,7 +374,7 @@ final class InformationSchema {
         ? binder.describeView(name).stream()
             .map(column -> new ColumnInfo(column, true, false))
             .toList()
-        : schema.columns().stream()
+        : schema.declaredColumns().stream()
             .map(column -> describeColumn(column, schema.primaryKey().contains(column.id())))
             .toList();
   }

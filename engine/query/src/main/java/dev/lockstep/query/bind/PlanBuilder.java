@@ -21,12 +21,14 @@ import dev.lockstep.query.sql.template.StatementParser;
 import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
+import dev.lockstep.sql.TypeTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has DuckDB plan one statement with slots for its values, on empty stubs of its tables. */
@@ -111,7 +113,7 @@ final class PlanBuilder {
           .map(
               marked ->
                   MarkedSql.render(
-                      marked, index -> scans.get(index).render(stubs.get(index).name())));
+                      marked, index -> scans.get(index).renderStub(stubs.get(index).name())));
     } catch (LockstepException e) {
       if (e.getCode() != ErrorCode.INVALID_SQL) {
         throw e;
@@ -149,8 +151,9 @@ final class PlanBuilder {
       views.checkRewritten(root.get());
       List<ValueType> types = root.get().listTypes();
       boolean hasExpectedTypes =
-          Lists.transform(types, ValueType::toString)
-              .equals(Lists.transform(columns, ResultColumn::type));
+          types.size() == columns.size()
+              && IntStream.range(0, types.size())
+                  .allMatch(index -> hasType(columns.get(index), types.get(index)));
       return hasExpectedTypes
           ? new Outcome(
               new PlannedStatement.Plan(
@@ -167,6 +170,13 @@ final class PlanBuilder {
           ? new Outcome(null, reason, 0)
           : createPartialPlan(json, jsonNumberIndexes, reason);
     }
+  }
+
+  /** DuckDB quotes more names of fields than a column type does. */
+  private static boolean hasType(ResultColumn column, ValueType type) {
+    return type.isNested()
+        ? TypeTree.parse(column.type()).equals(TypeTree.parse(type.toString()))
+        : column.type().equals(type.toString());
   }
 
   private Outcome createPartialPlan(String json, Set<Integer> jsonNumberIndexes, String reason) {

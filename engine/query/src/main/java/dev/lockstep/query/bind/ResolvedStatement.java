@@ -206,7 +206,7 @@ final class ResolvedStatement {
     return switch (scope.resolver.getRelation(name)) {
       case AuthorizedTable table -> {
         tables.add(table);
-        shapeKey.add(table.table().getSchema().columns());
+        shapeKey.add(table.table().getSchema().declaredColumns());
         yield new Source.BaseTable(tables.size() - 1);
       }
       case AuthorizedRelation.View view -> resolveView(name, view);

@@ -159,7 +159,7 @@ final class ViewColumns {
                     columns,
                     usage,
                     table.getId(),
-                    Lists.transform(table.getSchema().columns(), Column::id)))
+                    Lists.transform(table.getSchema().declaredColumns(), Column::id)))
         .orElse(new Source(name, columns, usage, 0, List.of()));
   }
 
@@ -173,7 +173,7 @@ final class ViewColumns {
             .findTable(source.name())
             .map(AuthorizedTable::table)
             .filter(table -> table.getId() == source.tableId())
-            .map(table -> table.getSchema().columns())
+            .map(table -> table.getSchema().declaredColumns())
             .orElse(List.of());
     return (int)
         IntStream.range(0, Math.min(columns.size(), source.columnIds().size()))

@@ -27,10 +27,7 @@ final class ArrowBatchMessage {
       throws IOException {
     List<ArrowFieldNode> nodes = new ArrayList<>();
     List<ArrowBytes> buffers = new ArrayList<>();
-    for (ArrowColumn column : columns) {
-      nodes.add(new ArrowFieldNode(rowCount, column.getNullCount()));
-      buffers.addAll(column.listBuffers());
-    }
+    columns.forEach(column -> column.collectBuffers(nodes, buffers));
     ByteBuffer header = encodeHeader(rowCount, nodes, buffers);
     MessageSerializer.writeMessageBuffer(channel, header.remaining(), header, IpcOption.DEFAULT);
     for (ArrowBytes buffer : buffers) {

@@ -1,14 +1,17 @@
 package dev.lockstep.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.expression.Interval;
+import dev.lockstep.executor.expression.NestedValues;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.scan.vector.Layout;
 import dev.lockstep.scan.vector.Vector;
 import java.math.BigInteger;
@@ -17,12 +20,17 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the values of one column in Arrow's layout. Not thread-safe. */
 final class ArrowColumn {
@@ -50,11 +58,83 @@ final class ArrowColumn {
   private int contentBytes;
   private int rowCount;
 
+  private final @Nullable NestedValues nested;
+
+  /** The fields of a struct, the elements of a list, or the keys and values of a map. */
+  private final List<ArrowColumn> children;
+
   ArrowColumn(ValueType type) {
     this.type = type;
+    this.nested = type.isNested() ? new NestedValues(type) : null;
+    this.children =
+        nested == null
+            ? List.of()
+            : nested.getChildren().stream().map(child -> new ArrowColumn(child.getType())).toList();
   }
 
-  ArrowType getArrowType() {
+  private boolean hasKind(TypeKind kind) {
+    return type.nested() != null && type.nested().kind() == kind;
+  }
+
+  Field createField(String name, boolean isNullable) {
+    List<Field> fields = new ArrayList<>();
+    for (ArrowColumn child : children) {
+      String childName =
+          hasKind(TypeKind.LIST)
+              ? "l"
+              : requireNonNull(nested).listFields().get(fields.size()).name();
+      fields.add(child.createField(childName, !hasKind(TypeKind.MAP) || !fields.isEmpty()));
+    }
+    return new Field(
+        name,
+        new FieldType(isNullable, getArrowType(), /* dictionary= */ null),
+        hasKind(TypeKind.MAP)
+            ? List.of(
+                new Field("entries", FieldType.notNullable(ArrowType.Struct.INSTANCE), fields))
+            : fields);
+  }
+
+  /** Adds the nodes and buffers of this column and its children, in the order of a record batch. */
+  void collectBuffers(List<ArrowFieldNode> nodes, List<ArrowBytes> buffers) {
+    if (rowCount == 0) {
+      // Even a column without rows has its first offset.
+      values = reserveBytes(values.clear(), Integer.BYTES).putInt(0);
+    }
+    nodes.add(new ArrowFieldNode(rowCount, rowCount - validRows.cardinality()));
+    buffers.addAll(listBuffers());
+    if (hasKind(TypeKind.MAP)) {
+      nodes.add(new ArrowFieldNode(children.getFirst().rowCount, 0));
+      buffers.add(new ArrowBytes(ByteBuffer.allocate(0)));
+    }
+    children.forEach(child -> child.collectBuffers(nodes, buffers));
+  }
+
+  private void appendNested(Vector vector, int count) {
+    boolean isStruct = hasKind(TypeKind.STRUCT);
+    List<Vector> parts =
+        children.stream().map(child -> new Vector(child.type.getLayout())).toList();
+    if (rowCount == 0 && !isStruct) {
+      values.putInt(0);
+    }
+    for (int row = 0; row < count; row++) {
+      Object value = vector.getValue(row);
+      List<@Nullable Object> split =
+          value != null
+              ? requireNonNull(nested).splitValue(value)
+              : Collections.nCopies(isStruct ? parts.size() : 0, null);
+      for (int index = 0; index < split.size(); index++) {
+        parts.get(index % parts.size()).appendValue(split.get(index));
+      }
+      if (!isStruct) {
+        values.putInt(children.getFirst().rowCount + parts.getFirst().getSize());
+      }
+    }
+    for (int index = 0; index < parts.size() && parts.getFirst().getSize() > 0; index++) {
+      children.get(index).appendValues(parts.get(index), parts.get(index).getSize());
+    }
+  }
+
+  private ArrowType getArrowType() {
     return switch (type.kind()) {
       case BOOLEAN -> MinorType.BIT.getType();
       case TINYINT -> MinorType.TINYINT.getType();
@@ -73,18 +153,25 @@ final class ArrowColumn {
       case TIMESTAMP -> MinorType.TIMESTAMPMICRO.getType();
       case TIMESTAMPTZ -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
       case INTERVAL -> MinorType.INTERVALMONTHDAYNANO.getType();
+      case NESTED ->
+          hasKind(TypeKind.MAP)
+              ? new ArrowType.Map(/* keysSorted= */ false)
+              : hasKind(TypeKind.LIST) ? ArrowType.List.INSTANCE : ArrowType.Struct.INSTANCE;
     };
   }
 
-  int getNullCount() {
-    return rowCount - validRows.cardinality();
-  }
-
   long getByteCount() {
-    return (long) values.position() + contentBytes;
+    long byteCount = (long) values.position() + contentBytes;
+    for (ArrowColumn child : children) {
+      byteCount += child.getByteCount();
+    }
+    return byteCount;
   }
 
-  List<ArrowBytes> listBuffers() {
+  private List<ArrowBytes> listBuffers() {
+    if (hasKind(TypeKind.STRUCT)) {
+      return List.of(encodeBits(validRows));
+    }
     ArrowBytes valueBytes = new ArrowBytes(values.duplicate().flip());
     return switch (type.kind()) {
       case BOOLEAN -> List.of(encodeBits(validRows), encodeBits(trueRows));
@@ -110,6 +197,7 @@ final class ArrowColumn {
     uncopiedValues.clear();
     contentBytes = 0;
     rowCount = 0;
+    children.forEach(ArrowColumn::clearValues);
   }
 
   void appendValues(Vector vector, int count) {
@@ -122,6 +210,10 @@ final class ArrowColumn {
       case FLOAT, DOUBLE -> appendDoubles(vector.getDoubles(), count);
       case HUGEINT, DECIMAL -> appendDecimals(vector, count);
       case INTERVAL -> appendIntervals(vector, count);
+      case NESTED -> {
+        appendNested(vector, count);
+        start = values.position();
+      }
       case VARCHAR, JSON, UUID, BIGNUM, BLOB -> {
         appendStrings(vector, count);
         start = values.position();
@@ -153,7 +245,7 @@ final class ArrowColumn {
       case BOOLEAN -> 0;
       case TINYINT -> Byte.BYTES;
       case SMALLINT -> Short.BYTES;
-      case INTEGER, DATE, FLOAT, VARCHAR, JSON, UUID, BIGNUM, BLOB -> Integer.BYTES;
+      case INTEGER, DATE, FLOAT, VARCHAR, JSON, UUID, BIGNUM, BLOB, NESTED -> Integer.BYTES;
       case BIGINT, TIMESTAMP, TIMESTAMPTZ, DOUBLE -> Long.BYTES;
       case HUGEINT, DECIMAL -> DECIMAL_BYTES;
       case INTERVAL -> INTERVAL_BYTES;

@@ -34,7 +34,7 @@ final class ArrowResultWriter {
     for (ValueType type : result.getTypes()) {
       String name = result.getColumns().get(columns.size()).name();
       columns.add(new ArrowColumn(type));
-      fields.add(Field.nullable(name, columns.getLast().getArrowType()));
+      fields.add(columns.getLast().createField(name, /* isNullable= */ true));
     }
     WriteChannel channel = new WriteChannel(Channels.newChannel(output));
     int rowCount = fillColumns(result, columns);

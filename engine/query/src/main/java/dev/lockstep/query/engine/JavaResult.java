@@ -8,6 +8,7 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
+import dev.lockstep.executor.expression.NestedValues;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.rows.Batches;
 import dev.lockstep.query.ColumnarResult;
@@ -18,7 +19,9 @@ import dev.lockstep.scan.vector.BatchSource;
 import dev.lockstep.scan.vector.Vector;
 import dev.lockstep.sql.ResultColumn;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class JavaResult implements ColumnarResult {
   private final List<TableScan> scans;
   private final LongFunction<QueryStats> statsByRowCount;
   private final MemoryBudget.Lease rowMemory;
+  private final Map<Integer, NestedValues> nestedValues = new HashMap<>();
   private long largestRowBytes;
   private @Nullable Batch batch;
   private int rowIndex;
@@ -130,7 +134,12 @@ final class JavaResult implements ColumnarResult {
     }
     @Nullable Object[] values = new Object[types.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = types.get(i).toResultValue(current.getVector(i).getValue(rowIndex));
+      Object value = current.getVector(i).getValue(rowIndex);
+      ValueType type = types.get(i);
+      values[i] =
+          type.isNested()
+              ? nestedValues.computeIfAbsent(i, _ -> new NestedValues(type)).toResultValue(value)
+              : type.toResultValue(value);
     }
     rowIndex++;
     return Arrays.asList(values);

@@ -124,7 +124,7 @@ final class ScanSources {
                   // DuckDB's cast to VARIANT turns malformed JSON into NULL.
                   return bound.render(
                       statement.hasTrait(Trait.USES_VARIANT)
-                          ? StoredValues.renderJsonValidation(source, bound.columns())
+                          ? StoredValues.renderJsonValidation(source, bound.listLeaves())
                           : source);
                 }));
   }
@@ -136,7 +136,7 @@ final class ScanSources {
   }
 
   static ScanRequest createRequest(BoundScan bound) {
-    return ScanRequest.of(bound.table(), bound.columns(), bound.filter());
+    return ScanRequest.of(bound.table(), bound.listLeaves(), bound.filter());
   }
 
   private String openSource(BoundStatement statement, BoundScan bound) {
@@ -145,13 +145,15 @@ final class ScanSources {
     // Java filters a lookup faster, and reads no more than a LIMIT needs.
     if (scan.estimateRowCount() > maxSerialRows
         && !mayEndEarly(statement)
-        && !isSelectiveLookup(bound)) {
-      branches.addAll(parquetSources.extractQueries(scan, bound.columns()));
+        && !isSelectiveLookup(bound)
+        // A copy of the chunks of a nested column would need their groups.
+        && bound.columns().stream().noneMatch(Column::isNested)) {
+      branches.addAll(parquetSources.extractQueries(scan, bound.listLeaves()));
     }
     if (BLOCKING_CLAUSE.matcher(statement.renderer().render(_ -> "")).find()) {
       scan.expectFullRead();
     }
-    String otherRows = registerScan(scan, bound.columns());
+    String otherRows = registerScan(scan, bound.listLeaves());
     if (branches.isEmpty()) {
       return otherRows;
     }

@@ -1,7 +1,5 @@
 package dev.lockstep.query.engine;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.lockstep.common.LoadQueue;
 import dev.lockstep.duckdb.Execution;
 import dev.lockstep.duckdb.RowBatch;
@@ -31,6 +29,7 @@ import dev.lockstep.query.sql.template.Trait;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.vector.Batch;
 import dev.lockstep.scan.vector.BatchSource;
+import dev.lockstep.sql.NestedSql;
 import dev.lockstep.sql.SqlLiterals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -291,21 +290,13 @@ final class Session implements InternalSession {
     String copy =
         "COPY (SELECT %s FROM (%s)) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION zstd, ROW_GROUP_SIZE %d, STRING_DICTIONARY_PAGE_SIZE_LIMIT %d, %sFIELD_IDS {%s})"
             .formatted(
-                columns.stream()
-                    .map(
-                        column ->
-                            SqlLiterals.cast(column.getPhysicalName(), column.type())
-                                + " AS "
-                                + column.getPhysicalName())
-                    .collect(joining(", ")),
+                NestedSql.renderFileColumns(columns),
                 sql,
                 SqlLiterals.quote(pipe.toString()),
                 Math.min(rowGroupRowCount, RowGroupLimits.getMaxRowCount(columns.size())),
                 RowGroupLimits.getMaxDictionaryBytes(columns),
                 usesDictionaries ? "" : "DICTIONARY_SIZE_LIMIT 0, ",
-                columns.stream()
-                    .map(column -> column.getPhysicalName() + ": " + column.id())
-                    .collect(joining(", ")));
+                NestedSql.renderFieldIds(columns));
     Path file = createTemporaryPath();
     Execution.CopyResult result = execution.copyToFile(copy, pipe, file);
     LocalFile written = new LocalFile(file, result.checksum());

@@ -87,7 +87,7 @@ final class OperandParser {
           case 3 -> table.equals(new TableName(path.get(0), path.get(1)));
           default -> false;
         };
-    return schema.findColumn(path.getLast()).filter(_ -> isOfTable);
+    return schema.findColumn(path.getLast()).filter(column -> isOfTable && !column.isNested());
   }
 
   static boolean isName(Token token) {

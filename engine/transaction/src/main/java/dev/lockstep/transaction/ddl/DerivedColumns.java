@@ -6,6 +6,7 @@ import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.sql.ResultColumn;
+import dev.lockstep.sql.TypeTree;
 import dev.lockstep.transaction.sql.DdlStatement.ColumnDefinition;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +40,20 @@ final class DerivedColumns {
         .toList();
   }
 
-  /** An integer sum is a HUGEINT. It becomes a BIGINT, and a value that does not fit fails. */
   private static ColumnType chooseType(TableName table, ResultColumn column) {
+    try {
+      return TypeTree.parse(column.type())
+          .toColumnType(name -> chooseScalarType(table, new ResultColumn(column.name(), name)));
+    } catch (IllegalArgumentException e) {
+      throw new LockstepException(
+          ErrorCode.INVALID_SQL,
+          "table %s: column '%s': %s".formatted(table, column.name(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** An integer sum is a HUGEINT. It becomes a BIGINT, and a value that does not fit fails. */
+  private static ColumnType chooseScalarType(TableName table, ResultColumn column) {
     Optional<ColumnType> type = column.findColumnType();
     if (type.isPresent()) {
       return type.get();

@@ -45,7 +45,7 @@ record PropertyDefinitions(TableName table, TableSchema schema) {
   }
 
   private void checkOrdered(Column latestBy) {
-    if (UNORDERED_KINDS.contains(latestBy.type().kind())) {
+    if (UNORDERED_KINDS.contains(latestBy.type().kind()) || latestBy.isNested()) {
       throw createError(
           "LATEST BY column '%s' cannot be %s".formatted(latestBy.name(), latestBy.type()));
     }

@@ -4,11 +4,14 @@ import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.transaction.sql.ColumnNames;
+import dev.lockstep.transaction.sql.DdlStatement;
 import dev.lockstep.transaction.sql.DdlStatement.AddColumn;
 import dev.lockstep.transaction.sql.DdlStatement.Alteration;
 import dev.lockstep.transaction.sql.DdlStatement.ColumnDefinition;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and computes the schemas that CREATE TABLE and ALTER TABLE define for one table. */
@@ -36,8 +40,10 @@ record SchemaDefinitions(TableName table) {
       List<String> clustering,
       @Nullable String latestBy) {
     List<Column> columns = new ArrayList<>();
+    // Fields get their ids after all columns, so that a column's id is its position.
+    AtomicInteger lastId = new AtomicInteger(definitions.size());
     for (ColumnDefinition definition : definitions) {
-      columns.add(createColumn(columns.size() + 1, definition));
+      columns.add(createColumn(columns.size() + 1, definition, lastId));
     }
     checkColumns(columns);
     TableSchema unkeyedSchema = TableSchema.create(columns, List.of(), List.of());
@@ -67,13 +73,23 @@ record SchemaDefinitions(TableName table) {
                     column.id(), newName, column.type(), column.nullable(), column.maxLength()));
           }
           case SetColumnType change -> widenColumn(schema, change);
+          case DdlStatement.AlterField(List<String> path, Alteration change) -> {
+            Column column = ColumnNames.resolve(table, schema, path.getFirst());
+            ColumnType type =
+                new FieldAlterations(this)
+                    .alterType(column.type(), column.name(), path.subList(1, path.size()), change);
+            yield replaceColumn(
+                schema,
+                column.withType(
+                    type.assignIds(new AtomicInteger(schema.lastColumnId())::incrementAndGet)));
+          }
           case DropNotNull(String name) -> {
             Column column = resolveNonKeyColumn(schema, name);
             yield replaceColumn(
                 schema,
                 new Column(column.id(), column.name(), column.type(), true, column.maxLength()));
           }
-          case SetClustering _, SetTtl _, DropTtl _, SetMaxFuture _ -> schema.columns();
+          case SetClustering _, SetTtl _, DropTtl _, SetMaxFuture _ -> schema.declaredColumns();
         };
     checkColumns(columns);
     PropertyDefinitions properties = new PropertyDefinitions(table, schema);
@@ -94,7 +110,7 @@ record SchemaDefinitions(TableName table) {
         schema.clustering().stream()
             .filter(Lists.transform(columns, Column::id)::contains)
             .toList();
-    return columns.equals(schema.columns()) && clustering.equals(schema.clustering())
+    return columns.equals(schema.declaredColumns()) && clustering.equals(schema.clustering())
         ? schema
         : schema.evolve(columns, clustering);
   }
@@ -102,28 +118,35 @@ record SchemaDefinitions(TableName table) {
   private List<Column> addColumn(TableSchema schema, AddColumn addition) {
     ColumnDefinition definition = addition.column();
     if (addition.ifNotExists() && schema.findColumn(definition.name()).isPresent()) {
-      return schema.columns();
+      return schema.declaredColumns();
     }
     if (!definition.nullable()) {
       throw createError(
           "added column '%s' cannot be NOT NULL, because it is NULL in existing rows"
               .formatted(definition.name()));
     }
-    List<Column> columns = new ArrayList<>(schema.columns());
-    columns.add(createColumn(schema.lastColumnId() + 1, definition));
+    List<Column> columns = new ArrayList<>(schema.declaredColumns());
+    AtomicInteger lastId = new AtomicInteger(schema.lastColumnId());
+    columns.add(createColumn(lastId.incrementAndGet(), definition, lastId));
     return columns;
   }
 
   private List<Column> dropColumn(TableSchema schema, DropColumn drop) {
     if (drop.ifExists() && schema.findColumn(drop.column()).isEmpty()) {
-      return schema.columns();
+      return schema.declaredColumns();
     }
     Column dropped = resolveNonKeyColumn(schema, drop.column());
-    return schema.columns().stream().filter(column -> column.id() != dropped.id()).toList();
+    return schema.declaredColumns().stream().filter(column -> column.id() != dropped.id()).toList();
   }
 
   private List<Column> widenColumn(TableSchema schema, SetColumnType change) {
     Column column = ColumnNames.resolve(table, schema, change.column());
+    if (column.isNested()) {
+      return replaceColumn(
+          schema,
+          column.withType(
+              new FieldAlterations(this).widenType(column.type(), change.type(), column.name())));
+    }
     if (!column.type().canWidenTo(change.type())
         && !ColumnConversion.isSupported(column.type(), change.type())) {
       throw createError(
@@ -151,18 +174,28 @@ record SchemaDefinitions(TableName table) {
   }
 
   private List<Integer> resolveIds(TableSchema schema, List<String> names) {
-    return Lists.transform(ColumnNames.resolveAll(table, schema, names), Column::id);
+    List<Column> columns = ColumnNames.resolveAll(table, schema, names);
+    for (Column column : columns) {
+      if (column.isNested()) {
+        throw createError(
+            "column '%s' is nested, so it cannot be a primary key or a clustering column"
+                .formatted(column.name()));
+      }
+    }
+    return Lists.transform(columns, Column::id);
   }
 
   private void checkColumns(List<Column> columns) {
     if (columns.isEmpty()) {
       throw createError("a table needs at least one column");
     }
-    if (columns.size() > MAX_COLUMN_COUNT) {
+    columns.forEach(column -> checkDepth(column.type(), column.name(), 0));
+    int leafCount = LeafColumns.listLeaves(columns).size();
+    if (leafCount > MAX_COLUMN_COUNT) {
       throw new LockstepException(
           ErrorCode.LIMIT_EXCEEDED,
           "table %s: %d columns exceed the limit of %d"
-              .formatted(table, columns.size(), MAX_COLUMN_COUNT));
+              .formatted(table, leafCount, MAX_COLUMN_COUNT));
     }
     Set<String> names = new HashSet<>();
     for (Column column : columns) {
@@ -172,13 +205,27 @@ record SchemaDefinitions(TableName table) {
     }
   }
 
-  private static Column createColumn(int id, ColumnDefinition definition) {
+  private void checkDepth(ColumnType type, String path, int depth) {
+    if (type.isNested() && depth == ColumnType.MAX_NESTING_DEPTH) {
+      throw createError(
+          "'%s' exceeds the limit of %d nesting levels"
+              .formatted(path, ColumnType.MAX_NESTING_DEPTH));
+    }
+    type.fields().forEach(field -> checkDepth(field.type(), path + "." + field.name(), depth + 1));
+  }
+
+  private static Column createColumn(int id, ColumnDefinition definition, AtomicInteger lastId) {
+    ColumnType type = definition.type().removeIds().assignIds(lastId::incrementAndGet);
     return new Column(
-        id, definition.name(), definition.type(), definition.nullable(), definition.maxLength());
+        id,
+        definition.name(),
+        type,
+        definition.nullable(),
+        type.isNested() ? 0 : definition.maxLength());
   }
 
   private static List<Column> replaceColumn(TableSchema schema, Column replacement) {
-    return schema.columns().stream()
+    return schema.declaredColumns().stream()
         .map(column -> column.id() == replacement.id() ? replacement : column)
         .toList();
   }

@@ -10,7 +10,9 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TypeKind;
+import dev.lockstep.sql.NestedSql;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
@@ -36,18 +38,19 @@ final class ChangeApplier {
     this.workspace = workspace;
     this.session = session;
     this.table = session.getTable();
-    this.identityColumns = table.getIdentityColumns();
+    this.identityColumns = LeafColumns.listLeaves(table.getIdentityColumns());
     this.removedRows =
         "(SELECT %s FROM %s WHERE %s)"
             .formatted(
-                joinColumns(
-                    identityColumns,
-                    column -> ChangeQuery.getOldName(column) + " AS " + column.getPhysicalName()),
+                NestedSql.renderLeaves(table.getIdentityColumns(), ChangeQuery::getOldName),
                 CHANGES,
                 REMOVES_ROW);
     this.addedRows =
         "(SELECT %s FROM %s WHERE %s)"
-            .formatted(listPhysicalNames(table.schema().columns()), CHANGES, ADDS_ROW);
+            .formatted(
+                NestedSql.renderLeaves(table.schema().declaredColumns(), Column::getPhysicalName),
+                CHANGES,
+                ADDS_ROW);
     session.createTypedTable(CHANGES, ChangeQuery.getColumnTypes(table), changeRelation);
     this.removalCount = session.countRows(removedRows);
     this.additionCount = session.countRows(addedRows);
@@ -251,8 +254,24 @@ final class ChangeApplier {
   private void stageDeletes(String identities) {
     if (removalCount > 0) {
       workspace.deleteEqualRows(
-          table, session.stageRelation(selectDistinct(identities), identityColumns));
+          table, session.stageRelation(selectDeletes(identities), identityColumns));
     }
+  }
+
+  /** DISTINCT takes [0.0] for [-0.0], which a delete does not, since it compares encoded lists. */
+  private String selectDeletes(String identities) {
+    String texts =
+        identityColumns.stream()
+            .filter(column -> column.type().isNested())
+            .map(column -> ", " + column.getPhysicalName() + "::VARCHAR")
+            .collect(joining());
+    if (texts.isEmpty()) {
+      return selectDistinct(identities);
+    }
+    String name = "lockstep_deletes";
+    session.createTemporaryTable(name, identities);
+    return "(FROM %1$s WHERE rowid IN (SELECT min(rowid) FROM %1$s GROUP BY %2$s%3$s))"
+        .formatted(name, listPhysicalNames(identityColumns), texts);
   }
 
   private void stageAdditions() {

@@ -43,7 +43,10 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
     types.put(REMOVES_ROW, ColumnType.of(TypeKind.BOOLEAN));
     types.put(ADDS_ROW, ColumnType.of(TypeKind.BOOLEAN));
     table.getIdentityColumns().forEach(column -> types.put(getOldName(column), column.type()));
-    table.schema().columns().forEach(column -> types.put(column.getPhysicalName(), column.type()));
+    table
+        .schema()
+        .declaredColumns()
+        .forEach(column -> types.put(column.getPhysicalName(), column.type()));
     return types;
   }
 
@@ -89,7 +92,7 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
 
   String renderUpdate(Map<Column, String> values) {
     Map<Column, String> allValues = new HashMap<>(values);
-    table.schema().columns().forEach(c -> allValues.putIfAbsent(c, renderTargetColumn(c)));
+    table.schema().declaredColumns().forEach(c -> allValues.putIfAbsent(c, renderTargetColumn(c)));
     return renderChange(true, true, allValues);
   }
 
@@ -103,7 +106,7 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
     for (Column column : table.getIdentityColumns()) {
       select.add(renderCast(removesRow ? renderTargetColumn(column) : null, column));
     }
-    for (Column column : table.schema().columns()) {
+    for (Column column : table.schema().declaredColumns()) {
       select.add(renderCast(values.get(column), column));
     }
     return select.toString();
@@ -117,6 +120,9 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
   String renderValue(SqlFragment value, Column column) {
     if (value.matches("DEFAULT")) {
       return "NULL";
+    }
+    if (column.isNested()) {
+      return NestedCasts.renderCast(value.toString(), origins.isComputed(value), column, table);
     }
     if (column.type().kind() == TypeKind.BLOB) {
       return ExactCasts.renderBlob(value.toString());
@@ -149,7 +155,7 @@ record ChangeQuery(BoundTable table, Target target, ValueOrigins origins, boolea
   /** Resolves a column list, or returns all columns for an empty one. */
   List<Column> resolveColumns(List<String> names) {
     return names.isEmpty()
-        ? table.schema().columns()
+        ? table.schema().declaredColumns()
         : ColumnNames.resolveAll(table.name(), table.schema(), names);
   }
 

@@ -208,7 +208,7 @@ public final class DmlExecutor {
         condition.contains("\"")
             || Identifiers.normalize(condition).contains(Identifiers.normalize(name.name()));
     return predicates.computeIfAbsent(
-        new PredicateKey(condition, schema.columns(), mayNameTable ? name : null),
+        new PredicateKey(condition, schema.declaredColumns(), mayNameTable ? name : null),
         _ -> workspace.getEngine().bindPredicate(name, schema, condition, workspace.getNow()));
   }
 

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  * They inspect the value's text, because its type is unknown before binding.
  */
 final class ExactCasts {
-  private static final String ERROR_MARKER = "inexact assignment: ";
+  static final String ERROR_MARKER = "inexact assignment: ";
   private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
 
   private static final Pattern DISTANT_DATE =
@@ -41,7 +41,7 @@ final class ExactCasts {
   private static final Pattern UTC_TIMESTAMP =
       Pattern.compile(
           "(\\(|DATE |TIMESTAMP )?'\\d{4}-\\d\\d-\\d\\d(?<time>[ T][\\d:.]+(Z|\\+00:00)?)?'\\)?");
-  private static final Pattern KEYWORD = Pattern.compile("(?i)\\(?(NULL|TRUE|FALSE)\\)?");
+  static final Pattern KEYWORD = Pattern.compile("(?i)\\(?(NULL|TRUE|FALSE)\\)?");
   private static final Pattern INTEGER_TYPE = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?");
 
   /** The binder decodes a string literal once it sees the cast to BLOB. */
@@ -57,6 +57,9 @@ final class ExactCasts {
   static String renderColumn(
       String value, String sourceType, boolean isComputed, Column column, BoundTable table) {
     ColumnType type = column.type();
+    if (type.isNested() && !sourceType.equals(type.toString())) {
+      return NestedCasts.renderCast(value, isComputed, column, table);
+    }
     boolean isText = sourceType.equals("VARCHAR");
     if (type.kind() == TypeKind.BLOB && isText) {
       return HexLiterals.renderEscaping(value);
@@ -144,7 +147,7 @@ final class ExactCasts {
   }
 
   /** Returns the text of a string literal or parameter. */
-  private static Optional<String> findText(String value) {
+  static Optional<String> findText(String value) {
     if (!value.startsWith("'") && !value.startsWith("('")) {
       return Optional.empty();
     }

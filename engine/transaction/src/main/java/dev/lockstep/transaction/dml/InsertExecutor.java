@@ -92,7 +92,8 @@ final class InsertExecutor {
         onConflict == null
             ? "(SELECT %s FROM %s)"
                 .formatted(
-                    query.renderInsertion(Maps.toMap(schema.columns(), Column::getPhysicalName)),
+                    query.renderInsertion(
+                        Maps.toMap(schema.declaredColumns(), Column::getPhysicalName)),
                     input.relation())
             : bindUpsert(input, onConflict, with);
     workspace.getReads().recordScans(session.getScans());
@@ -128,7 +129,8 @@ final class InsertExecutor {
   private void createInputTable(String name, Input input) {
     session.createTypedTable(
         name,
-        schema.columns().stream().collect(toImmutableMap(Column::getPhysicalName, Column::type)),
+        schema.declaredColumns().stream()
+            .collect(toImmutableMap(Column::getPhysicalName, Column::type)),
         input.relation());
   }
 
@@ -183,7 +185,7 @@ final class InsertExecutor {
             });
     String selectList =
         joinColumns(
-            schema.columns(),
+            schema.declaredColumns(),
             column ->
                 ChangeQuery.renderCast(values.get(column), column)
                     + " AS "
@@ -229,7 +231,7 @@ final class InsertExecutor {
     String sql =
         "SELECT %s FROM %s ANTI %s"
             .formatted(
-                query.renderInsertion(Maps.toMap(schema.columns(), renderInput::apply)),
+                query.renderInsertion(Maps.toMap(schema.declaredColumns(), renderInput::apply)),
                 source,
                 join);
     if (!(onConflict.action() instanceof DoNothing)) {
@@ -288,11 +290,11 @@ final class InsertExecutor {
           .formatted(
               session.exposeRelation(rows),
               rowName,
-              joinColumns(schema.columns(), column -> quote(column.name())));
+              joinColumns(schema.declaredColumns(), column -> quote(column.name())));
     }
     // As a struct, the row leaves unqualified names to the target, as in DuckDB.
     String fields =
-        joinColumns(schema.columns(), c -> quote(c.name()) + " := " + c.getPhysicalName());
+        joinColumns(schema.declaredColumns(), c -> quote(c.name()) + " := " + c.getPhysicalName());
     return session.exposeRelation(
         "(SELECT struct_pack(%s) AS %s FROM %s)".formatted(fields, rowName, rows));
   }

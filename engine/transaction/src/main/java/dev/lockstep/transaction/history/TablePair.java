@@ -3,15 +3,19 @@ package dev.lockstep.transaction.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableProperties;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
+import dev.lockstep.sql.NestedSql;
 import dev.lockstep.transaction.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,8 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
   /** Returns whether both are one table, or one is a restored or rebuilt copy of the other. */
   static boolean areComparable(Table before, Table after) {
     return before.getId() == after.getId()
-        || (omitIds(before.getSchema().columns()).equals(omitIds(after.getSchema().columns()))
+        || (omitIds(before.getSchema().declaredColumns())
+                .equals(omitIds(after.getSchema().declaredColumns()))
             && omitIds(before.getSchema().getKeyColumns())
                 .equals(omitIds(after.getSchema().getKeyColumns())));
   }
@@ -36,7 +41,12 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
     return Lists.transform(
         columns,
         column ->
-            new Column(1, column.name(), column.type(), column.nullable(), column.maxLength()));
+            new Column(
+                1,
+                column.name(),
+                column.type().removeIds(),
+                column.nullable(),
+                column.maxLength()));
   }
 
   /** Returns whether the states are two tables with equal columns under other ids. */
@@ -72,11 +82,20 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
                     .filter(_ -> !isRenumbered())
                     .flatMap(table -> table.getSchema().findColumn(column.id()))
                     .filter(other -> column.type().canWidenTo(other.type()))
-                    .map(
-                        other ->
-                            new Column(column.id(), column.name(), other.type(), column.nullable()))
+                    .map(other -> column.withType(other.type()))
                     .orElse(column))
         .toList();
+  }
+
+  /** Returns the declared columns of {@link #listColumns}. */
+  List<Column> listDeclaredColumns() {
+    return LeafColumns.listDeclaredColumns(listColumns());
+  }
+
+  /** Returns a sorted query of the declared columns of one side of a {@link Difference}. */
+  String renderQuery(String rows) {
+    return "SELECT %s FROM %s ORDER BY ALL"
+        .formatted(SqlText.joinColumns(listDeclaredColumns(), NestedSql::renderValue), rows);
   }
 
   Difference bindDifference(InternalSession session) {
@@ -142,8 +161,9 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
 
   private static void addColumnChanges(
       TableSchema oldSchema, TableSchema newSchema, List<String> changes) {
-    for (Column column : oldSchema.columns()) {
-      Column successor = newSchema.findColumn(column.id()).orElse(null);
+    Map<Integer, Column> successors = Maps.uniqueIndex(newSchema.declaredColumns(), Column::id);
+    for (Column column : oldSchema.declaredColumns()) {
+      Column successor = successors.get(column.id());
       if (successor == null) {
         changes.add("dropped column " + describeColumn(column));
       } else if (!successor.equals(column)) {
@@ -151,7 +171,7 @@ record TablePair(@Nullable Table before, @Nullable Table after) {
             "changed column " + describeColumn(column) + " to " + describeColumn(successor));
       }
     }
-    for (Column column : newSchema.columns()) {
+    for (Column column : newSchema.declaredColumns()) {
       if (oldSchema.findColumn(column.id()).isEmpty()) {
         changes.add("added column " + describeColumn(column));
       }

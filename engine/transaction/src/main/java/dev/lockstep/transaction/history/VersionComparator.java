@@ -90,11 +90,19 @@ public record VersionComparator(
     TablePair pair = findPair(name);
     try (InternalSession session = openSession()) {
       TablePair.Difference difference = pair.bindDifference(session);
-      String query = "SELECT * FROM %s ORDER BY ALL LIMIT " + (limit + 1L);
-      var added = readRows(session, query.formatted(difference.addedRows()), rowListener);
-      var removed = readRows(session, query.formatted(difference.removedRows()), rowListener);
+
+      var added =
+          readRows(
+              session,
+              pair.renderQuery(difference.addedRows()) + " LIMIT " + (limit + 1L),
+              rowListener);
+      var removed =
+          readRows(
+              session,
+              pair.renderQuery(difference.removedRows()) + " LIMIT " + (limit + 1L),
+              rowListener);
       return new RowDiff(
-          pair.listColumns(),
+          pair.listDeclaredColumns(),
           added.stream().limit(limit).toList(),
           removed.stream().limit(limit).toList(),
           Math.max(added.size(), removed.size()) > limit);
@@ -112,12 +120,12 @@ public record VersionComparator(
   public void streamRows(TableName name, RowWriter writer) throws IOException {
     DatasetRights.ofReader(policy).checkReadable(name.dataset());
     TablePair pair = findPair(name);
-    writer.writeColumns(pair.listColumns());
+    writer.writeColumns(pair.listDeclaredColumns());
     try (InternalSession session = openSession()) {
       TablePair.Difference difference = pair.bindDifference(session);
       for (boolean isAdded : List.of(false, true)) {
         String rows = isAdded ? difference.addedRows() : difference.removedRows();
-        try (QueryResult result = session.query("SELECT * FROM %s ORDER BY ALL".formatted(rows))) {
+        try (QueryResult result = session.query(pair.renderQuery(rows))) {
           for (var row = result.readRow(); row != null; row = result.readRow()) {
             writer.writeRow(isAdded, row);
           }

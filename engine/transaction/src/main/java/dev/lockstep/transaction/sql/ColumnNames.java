@@ -22,7 +22,8 @@ public final class ColumnNames {
                 new LockstepException(
                     ErrorCode.INVALID_SQL,
                     "table %s has no column '%s'; its columns are %s"
-                        .formatted(table, name, Lists.transform(schema.columns(), Column::name))));
+                        .formatted(
+                            table, name, Lists.transform(schema.declaredColumns(), Column::name))));
   }
 
   /** Resolves a list in which no column may appear twice. */

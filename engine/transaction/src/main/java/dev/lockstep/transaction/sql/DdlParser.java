@@ -329,23 +329,25 @@ final class DdlParser {
     }
     if (acceptColumnAction("ADD")) {
       boolean ifNotExists = cursor.accept("IF NOT EXISTS");
+      List<String> path = readFieldPath();
       ColumnDefinition column = parseColumnDefinition();
       if (!primaryKey.isEmpty()) {
         throw cursor.createSyntaxError("an added column without PRIMARY KEY");
       }
-      return new AddColumn(column, ifNotExists);
+      return applyPath(path, new AddColumn(column, ifNotExists));
     }
     if (acceptColumnAction("DROP")) {
       boolean ifExists = cursor.accept("IF EXISTS");
-      return new DropColumn(cursor.readColumnName(), ifExists);
+      return applyPath(readFieldPath(), new DropColumn(cursor.readColumnName(), ifExists));
     }
     if (acceptColumnAction("RENAME")) {
+      List<String> path = readFieldPath();
       String column = cursor.readColumnName();
       cursor.expect("TO");
-      return new RenameColumn(column, cursor.readColumnName());
+      return applyPath(path, new RenameColumn(column, cursor.readColumnName()));
     }
     if (acceptColumnAction("ALTER")) {
-      return parseColumnAlteration(cursor.readColumnName());
+      return applyPath(readFieldPath(), parseColumnAlteration(cursor.readColumnName()));
     }
     throw cursor.createSyntaxError(
         "ADD, DROP, RENAME, ALTER, SET TTL, SET MAX FUTURE or CLUSTER BY");
@@ -353,6 +355,20 @@ final class DdlParser {
 
   private boolean acceptColumnAction(String keyword) {
     return cursor.accept(keyword + " COLUMN") || cursor.accept(keyword);
+  }
+
+  /** Reads the names before the last one of a path such as {@code gps.lat}. */
+  private List<String> readFieldPath() {
+    List<String> path = new ArrayList<>();
+    while (cursor.isAtQualifier()) {
+      path.add(cursor.readColumnName());
+      cursor.expect(".");
+    }
+    return path;
+  }
+
+  private static Alteration applyPath(List<String> path, Alteration alteration) {
+    return path.isEmpty() ? alteration : new DdlStatement.AlterField(path, alteration);
   }
 
   private Alteration parseColumnAlteration(String column) {

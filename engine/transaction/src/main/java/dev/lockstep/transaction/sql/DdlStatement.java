@@ -97,6 +97,13 @@ public sealed interface DdlStatement extends Statement {
 
   record SetColumnType(String column, ColumnType type, int maxLength) implements Alteration {}
 
+  /**
+   * Adds, drops, renames or widens a field.
+   *
+   * @param path the column, and the fields in it that lead to the one that {@code alteration} names
+   */
+  record AlterField(List<String> path, Alteration alteration) implements Alteration {}
+
   record DropNotNull(String column) implements Alteration {}
 
   record SetClustering(List<String> columns) implements Alteration {}

@@ -50,6 +50,11 @@ public final class TokenCursor {
     return false;
   }
 
+  /** Returns whether a dot follows the next token. */
+  boolean isAtQualifier() {
+    return getPosition() + 1 < tokens.size() && tokens.get(getPosition() + 1).matches(".");
+  }
+
   /** Consumes {@code phrase} if it starts at the cursor. */
   public boolean accept(String phrase) {
     int matchLength = getMatchLength(phrase);

@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.sql;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.primitives.Ints;
 import dev.lockstep.common.ErrorCode;
@@ -49,13 +51,54 @@ public final class TypeParser {
   }
 
   public static ColumnType parseType(TokenCursor cursor) {
+    try {
+      return parseType(cursor, 0);
+    } catch (IllegalArgumentException e) {
+      throw new LockstepException(ErrorCode.INVALID_SQL, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** The exact limit of the depth is checked with the column, whose path the error then names. */
+  private static ColumnType parseType(TokenCursor cursor, int depth) {
+    checkDepth(depth);
+    ColumnType type;
+    if (cursor.accept("STRUCT") || cursor.accept("ROW")) {
+      type =
+          ColumnType.ofStruct(
+              cursor.readParenthesizedList(
+                  () ->
+                      new ColumnType.Field(
+                          0, cursor.readIdentifier("a field name"), parseType(cursor, depth + 1))));
+    } else if (cursor.accept("MAP")) {
+      List<ColumnType> types = cursor.readParenthesizedList(() -> parseType(cursor, depth + 1));
+      checkArgument(types.size() == 2, "MAP takes the types of its keys and of its values");
+      type = ColumnType.ofMap(types.getFirst(), types.getLast());
+    } else {
+      type = parseScalarType(cursor);
+    }
+    for (int listDepth = depth + 1; cursor.accept("[ ]") || cursor.accept("ARRAY"); listDepth++) {
+      checkDepth(listDepth);
+      type = ColumnType.ofList(type);
+    }
+    cursor.rejectUnsupported("a list has no fixed length, so write []", "[");
+    return type;
+  }
+
+  private static void checkDepth(int depth) {
+    checkArgument(
+        depth <= 2 * ColumnType.MAX_NESTING_DEPTH,
+        "a type exceeds the limit of %s nesting levels",
+        ColumnType.MAX_NESTING_DEPTH);
+  }
+
+  private static ColumnType parseScalarType(TokenCursor cursor) {
     TypeKind kind =
         acceptKind(cursor)
             .orElseThrow(
-                () -> cursor.createSyntaxError("one of the column types " + TypeKind.SCALARS));
-    ColumnType type = parseArguments(cursor, kind);
-    cursor.rejectUnsupported("store nested values in a JSON column", "[", "ARRAY");
-    return type;
+                () ->
+                    cursor.createSyntaxError(
+                        "one of the column types " + TypeKind.SCALARS + ", STRUCT or MAP"));
+    return parseArguments(cursor, kind);
   }
 
   private static ColumnType parseArguments(TokenCursor cursor, TypeKind kind) {
@@ -82,11 +125,7 @@ public final class TypeParser {
           ErrorCode.INVALID_SQL,
           "a DECIMAL or NUMERIC column needs a precision and scale, such as DECIMAL(18,3), because values are rounded to the scale");
     }
-    try {
-      return ColumnType.ofDecimal(arguments.get(0), arguments.size() == 2 ? arguments.get(1) : 0);
-    } catch (IllegalArgumentException e) {
-      throw new LockstepException(ErrorCode.INVALID_SQL, String.valueOf(e.getMessage()), e);
-    }
+    return ColumnType.ofDecimal(arguments.get(0), arguments.size() == 2 ? arguments.get(1) : 0);
   }
 
   private static int readInteger(TokenCursor cursor) {

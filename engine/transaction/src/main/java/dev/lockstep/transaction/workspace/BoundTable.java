@@ -17,8 +17,8 @@ public record BoundTable(TableName name, long id, TableSchema schema) {
     return new TableTarget(name, id, schema.id());
   }
 
-  /** Returns the columns by which a row is deleted: the primary key, else all of them. */
+  /** Returns the declared columns by which a row is deleted: the primary key, else all of them. */
   public List<Column> getIdentityColumns() {
-    return schema.hasPrimaryKey() ? schema.getKeyColumns() : schema.columns();
+    return schema.hasPrimaryKey() ? schema.getKeyColumns() : schema.declaredColumns();
   }
 }

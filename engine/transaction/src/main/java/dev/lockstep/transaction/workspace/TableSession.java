@@ -24,6 +24,7 @@ import dev.lockstep.query.QueryResult;
 import dev.lockstep.query.TableScan;
 import dev.lockstep.query.sql.filter.FilterSql;
 import dev.lockstep.query.sql.name.Scan;
+import dev.lockstep.sql.NestedSql;
 import dev.lockstep.sql.ResultColumn;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.sql.lexer.Token;
@@ -143,10 +144,12 @@ public final class TableSession implements AutoCloseable {
             "SELECT CAST((%s) AS BOOLEAN) FROM (SELECT %s%s) AS %s (%s)"
                 .formatted(
                     removeDataset(condition, alias),
-                    listPhysicalNames(columns),
+                    joinColumns(table.schema().declaredColumns(), NestedSql::renderValue),
                     TYPED_ROW_PREFIX + typedRow + TYPED_ROW_SUFFIX,
                     Identifiers.quote(alias),
-                    joinColumns(columns, column -> Identifiers.quote(column.name()))));
+                    joinColumns(
+                        table.schema().declaredColumns(),
+                        column -> Identifiers.quote(column.name()))));
     return removeTypedRow(sql)
         .map(RowPredicate.TransientSql::new)
         .filter(_ -> isDeterministic() && getScans().isEmpty());
@@ -298,9 +301,7 @@ public final class TableSession implements AutoCloseable {
     return exposeRelation(
         "(SELECT %s FROM %s)"
             .formatted(
-                joinColumns(
-                    table.schema().columns(),
-                    column -> column.getPhysicalName() + " AS " + Identifiers.quote(column.name())),
+                NestedSql.renderColumns(table.schema().columns()),
                 session.bindTable(storedTable, filter)));
   }
 
@@ -376,6 +377,15 @@ public final class TableSession implements AutoCloseable {
 
   private List<StagedFile> stageRows(String relation, List<Column> columns, TableSchema schema) {
     String select = "SELECT %s FROM ".formatted(listPhysicalNames(columns));
+    for (Column column : columns) {
+      // The statistics of the file show the NULLs of all other columns.
+      if (column.isNested()
+          && !column.nullable()
+          && countRows("(FROM %s WHERE %s IS NULL)".formatted(relation, column.getPhysicalName()))
+              > 0) {
+        throw InvalidInputException.forNullValue(column).withPosition("table " + table.name());
+      }
+    }
     long rowCount = countRows(relation);
     if (rowCount <= MAX_FILE_ROW_COUNT) {
       return rowCount == 0 ? List.of() : List.of(stageFile(select + relation, columns, schema));

@@ -109,7 +109,7 @@ final class ValueFilters {
     if (min == null || max == null) {
       return new Filter.IsNull(column.id());
     }
-    if (INFINITIES.contains(min) || INFINITIES.contains(max)) {
+    if (column.type().isNested() || INFINITIES.contains(min) || INFINITIES.contains(max)) {
       return Filter.isNotNull(column.id());
     }
     return new Filter.Range(

@@ -14,6 +14,8 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.parquet.metadata.LeafSource;
+import dev.lockstep.parquet.metadata.NestedSchema;
 import dev.lockstep.parquet.metadata.ParquetColumn;
 import dev.lockstep.parquet.metadata.ParquetFooter;
 import dev.lockstep.staging.StoredTail;
@@ -94,7 +96,11 @@ final class FileChecker {
       if (!file.columnIds().contains(id)
           || !fileColumn.getName().equals(Column.getPhysicalName(id))
           || schema.columns().stream()
-              .anyMatch(column -> column.id() == id && !hasOwnType(fileColumn, column))) {
+              .anyMatch(
+                  column ->
+                      column.id() == id
+                          && !(fileColumn.hasNestingOf(column)
+                              && hasOwnType(fileColumn, column)))) {
         return true;
       }
     }
@@ -103,6 +109,11 @@ final class FileChecker {
 
   /** Returns whether Lockstep may have written this type, perhaps before a column was widened. */
   private static boolean hasOwnType(ParquetColumn fileColumn, Column column) {
+    LeafSource source = fileColumn.getLeafSource();
+    if (source != null && source.needsAssembly()) {
+      return source.role() == Column.Role.STRUCT_PRESENCE
+          || hasOwnType(source.stored(), NestedSchema.getElementColumn(column));
+    }
     if (!INTEGER_KINDS.contains(column.type().kind())) {
       return fileColumn.hasTypeOf(column);
     }

@@ -4,6 +4,7 @@ import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.DataFile;
@@ -28,20 +29,48 @@ final class IcebergTypes {
    * Iceberg's Java reader compares UUIDs as signed numbers, and so skips row groups that match.
    */
   static Column getExportedColumn(Column column) {
-    return column.type().kind() == TypeKind.UUID
-        ? new Column(column.id(), column.name(), ColumnType.of(TypeKind.VARCHAR), column.nullable())
-        : column;
+    return column.withType(
+        column
+            .type()
+            .mapScalars(
+                type -> type.kind() == TypeKind.UUID ? ColumnType.of(TypeKind.VARCHAR) : type));
   }
 
   static Schema convertSchema(TableSchema schema) {
-    return new Schema(schema.columns().stream().map(IcebergTypes::convertColumn).toList());
+    return new Schema(schema.declaredColumns().stream().map(IcebergTypes::convertColumn).toList());
   }
 
   private static Types.NestedField convertColumn(Column column) {
-    Type type = convertType(column.type());
+    Type type = convertField(column.type(), column.id(), 0);
     return column.nullable()
         ? Types.NestedField.optional(column.id(), column.name(), type)
         : Types.NestedField.required(column.id(), column.name(), type);
+  }
+
+  /** Converts the type that is {@code depth} lists below the field {@code id}. */
+  private static Type convertField(ColumnType type, int id, int depth) {
+    int elementId = LeafColumns.getElementId(id, depth + 1);
+    return switch (type.kind()) {
+      case LIST ->
+          Types.ListType.ofOptional(elementId, convertField(type.getElementType(), id, depth + 1));
+      case MAP -> {
+        ColumnType.Field value = type.fields().getLast();
+        yield Types.MapType.ofOptional(
+            elementId,
+            value.id(),
+            convertType(type.getKeyType()),
+            convertField(value.type(), value.id(), 0));
+      }
+      case STRUCT ->
+          Types.StructType.of(
+              type.fields().stream()
+                  .map(
+                      field ->
+                          Types.NestedField.optional(
+                              field.id(), field.name(), convertField(field.type(), field.id(), 0)))
+                  .toList());
+      default -> convertType(type);
+    };
   }
 
   private static Type convertType(ColumnType type) {
@@ -69,7 +98,7 @@ final class IcebergTypes {
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (Column column : schema.columns()) {
       ColumnBounds bounds = file.bounds().findColumn(column.id());
-      if (bounds == null) {
+      if (bounds == null || column.type().isNested() || column.role() != Column.Role.VALUE) {
         continue;
       }
       valueCounts.put(column.id(), file.rowCount());

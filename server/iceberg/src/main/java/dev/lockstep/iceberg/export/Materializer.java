@@ -22,6 +22,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.query.QueryContext;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.sql.NestedSql;
 import dev.lockstep.sql.SqlLiterals;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
@@ -167,9 +168,13 @@ final class Materializer {
 
   /** DuckDB validates a Parquet column of JSON, and earlier releases stored values that fail. */
   private static Column getWrittenColumn(Column column) {
-    return column.type().kind() == TypeKind.JSON
-        ? new Column(column.id(), column.name(), ColumnType.of(TypeKind.VARCHAR), column.nullable())
-        : IcebergTypes.getExportedColumn(column);
+    return IcebergTypes.getExportedColumn(
+        column.withType(
+            column
+                .type()
+                .mapScalars(
+                    type ->
+                        type.kind() == TypeKind.JSON ? ColumnType.of(TypeKind.VARCHAR) : type)));
   }
 
   private static boolean hidesNegativeZero(TableSchema schema, DataFile description, Path file) {
@@ -189,8 +194,9 @@ final class Materializer {
   private static LocalFile copyWithoutDictionaries(
       InternalSession session, LocalFile file, List<Column> columns) {
     String sql =
-        "FROM read_parquet(%s, hive_partitioning = false)"
-            .formatted(SqlLiterals.quote(file.path().toString()));
+        "SELECT %s FROM read_parquet(%s, hive_partitioning = false)"
+            .formatted(
+                NestedSql.renderFileLeaves(columns), SqlLiterals.quote(file.path().toString()));
     return session
         .copyToParquet(sql, columns, ROW_GROUP_ROW_COUNT, /* usesDictionaries= */ false)
         .file();
@@ -208,7 +214,7 @@ final class Materializer {
     Map<Column, ParquetColumn> fileColumns =
         Maps.uniqueIndex(
             footer.getColumns(),
-            column -> getWrittenColumn(schema.columns().get(column.getIndex())));
+            column -> getWrittenColumn(schema.getColumn(column.getElement().getField_id())));
     // Iceberg manifests have no field for a checksum.
     return new DataFile(
         new FileLocation(key, 0, size, /* checksum= */ 0, /* tail= */ null),

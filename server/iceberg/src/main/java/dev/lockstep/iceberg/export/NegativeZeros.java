@@ -50,7 +50,10 @@ final class NegativeZeros {
       TableSchema schema, DataFile file, ParquetFooter footer, RangeReader reader) {
     List<BooleanSupplier> checks = new ArrayList<>();
     for (Column column : schema.columns()) {
-      int index = file.findColumnName(column.id()).map(footer.getColumnNames()::indexOf).orElse(-1);
+      int index =
+          file.findColumnName(column.id())
+              .map(Lists.transform(footer.getColumns(), ParquetColumn::getName)::indexOf)
+              .orElse(-1);
       if (index < 0 || !mayHoldZero(column, file.bounds())) {
         continue;
       }

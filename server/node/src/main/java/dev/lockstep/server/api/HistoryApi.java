@@ -268,7 +268,7 @@ final class HistoryApi {
               .put("schema_id", schema.id());
       schema.describeProperties().forEach(body::put);
       ArrayNode columns = body.putArray("columns");
-      for (Column column : schema.columns()) {
+      for (Column column : schema.declaredColumns()) {
         columns
             .addObject()
             .put("name", column.name())

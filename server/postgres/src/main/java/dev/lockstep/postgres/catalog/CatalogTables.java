@@ -175,7 +175,7 @@ final class CatalogTables {
     for (Table table : listTables(dataset)) {
       TableSchema schema = table.getSchema();
       int position = 0;
-      for (Column column : schema.columns()) {
+      for (Column column : schema.declaredColumns()) {
         addColumn(
                 rows,
                 table.getName(),

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Funnels;
@@ -8,8 +9,11 @@ import com.google.common.hash.Hasher;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.TableSchema;
+import dev.lockstep.input.InputOptions;
 import dev.lockstep.input.csv.DelimitedColumnReader;
+import dev.lockstep.input.value.NestedConverter;
 import dev.lockstep.input.value.TextValues;
+import dev.lockstep.input.value.ValueConverter;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.write.ColumnReader;
 import dev.lockstep.postgres.type.BinaryCodec;
@@ -34,7 +38,9 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows in a file of COPY data. */
@@ -114,7 +120,7 @@ public final class CopyRows implements RowSource {
 
   @Override
   public Optional<ColumnReader> openColumnReader(TableSchema schema) throws IOException {
-    if (!canReadByColumn()) {
+    if (!canReadByColumn() || schema.hasNestedColumns()) {
       return Optional.empty();
     }
     List<Column> columns = new ColumnMatcher(schema).getColumns(columnNames).values().asList();
@@ -241,12 +247,20 @@ public final class CopyRows implements RowSource {
     private final int[] columnIndexes;
     private final InputStream input;
     private final RecordSource records;
+    private final Map<Integer, NestedConverter> nestedConverters;
     private long recordNumber;
 
     Reader(TableSchema schema) throws IOException {
       columns = schema.columns();
-      types = columns.stream().map(CopyRows::getType).toList();
-      columnIndexes = new ColumnMatcher(schema).matchColumns(columnNames);
+      ColumnMatcher matcher = new ColumnMatcher(schema);
+      types =
+          IntStream.range(0, columns.size())
+              .mapToObj(matcher::getColumn)
+              .map(CopyRows::getType)
+              .toList();
+      nestedConverters =
+          NestedConverter.createAll(schema, new ValueConverter(schema, InputOptions.DEFAULT));
+      columnIndexes = matcher.matchColumns(columnNames);
       input = Files.newInputStream(file);
       records =
           isBinary
@@ -287,7 +301,13 @@ public final class CopyRows implements RowSource {
         Object field = fields.get(index);
         if (field != null) {
           int columnIndex = columnIndexes[index];
-          row[columnIndex] = parseValue(field, columns.get(columnIndex), types.get(columnIndex));
+          Column column = columns.get(columnIndex);
+          Object value = parseValue(field, column, types.get(columnIndex));
+          if (column.isNested()) {
+            requireNonNull(nestedConverters.get(columnIndex)).convertValue(value, row, columnIndex);
+          } else {
+            row[columnIndex] = value;
+          }
         }
       }
       rowCount++;

@@ -271,7 +271,7 @@ public final class Dialect {
               var table = context.get().snapshot().findTable(name);
               return table.isPresent()
                   ? Lists.transform(
-                      table.get().getSchema().columns(),
+                      table.get().getSchema().declaredColumns(),
                       column ->
                           new Column(
                               column.name(),

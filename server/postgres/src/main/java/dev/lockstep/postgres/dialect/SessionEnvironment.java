@@ -113,7 +113,7 @@ record SessionEnvironment(
         ? view.getMaxLength(index)
         : snapshot
             .findTable(relation)
-            .map(table -> table.getSchema().columns().get(index).maxLength())
+            .map(table -> table.getSchema().declaredColumns().get(index).maxLength())
             .orElse(0);
   }
 

@@ -124,7 +124,7 @@ record CopyReceiver(
     Table table = context.snapshot().getTable(name);
     List<String> columnNames =
         copy.columns().isEmpty()
-            ? Lists.transform(table.getSchema().columns(), Column::name)
+            ? Lists.transform(table.getSchema().declaredColumns(), Column::name)
             : copy.columns();
     if (!block.skipsWrites()) {
       var _ = new ColumnMatcher(table.getSchema()).matchColumns(columnNames);

@@ -42,6 +42,9 @@ final class ParameterRows {
       TableSchema schema,
       List<List<Parameter>> rows,
       ZoneId zone) {
+    if (schema.hasNestedColumns()) {
+      return Optional.empty();
+    }
     List<Column> columns = schema.columns();
     List<Integer> columnIndexes =
         findIndexes(

@@ -46,6 +46,7 @@ final class FragmentPlans {
         }
         yield scans;
       }
+      case PlanNode.Unnest unnest -> listDistributiveScans(unnest.input());
       case PlanNode.OneRow _,
           PlanNode.Aggregate _,
           PlanNode.Sort _,
@@ -69,6 +70,7 @@ final class FragmentPlans {
               PlanNode.Filter _,
               PlanNode.Project _,
               PlanNode.Union _,
+              PlanNode.Unnest _,
               PlanNode.Series _ ->
               true;
           case PlanNode.Join join -> !join.type().isAsOf();

@@ -84,6 +84,9 @@ public final class FilterBinder {
 
   private Filter bindComparison(
       Column column, Condition.Comparison comparison, Arguments arguments) {
+    if (column.type().isNested() && !comparison.constants().isEmpty()) {
+      return Filter.all();
+    }
     List<Constant> constants =
         comparison.constants().stream().map(sql -> evaluate(sql.render(arguments))).toList();
     // IN and BETWEEN cast all operands to one type, so one operand can change how another compares.

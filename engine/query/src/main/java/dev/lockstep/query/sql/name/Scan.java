@@ -73,12 +73,12 @@ public record Scan(
   /** Returns the columns that the statement may read, and at least one. */
   public List<Column> selectColumns(TableSchema schema) {
     if (columnNames == null) {
-      return schema.columns();
+      return schema.declaredColumns();
     }
     List<Column> selected =
-        schema.columns().stream()
+        schema.declaredColumns().stream()
             .filter(column -> columnNames.contains(Identifiers.normalize(column.name())))
             .toList();
-    return selected.isEmpty() ? schema.columns().subList(0, 1) : selected;
+    return selected.isEmpty() ? schema.declaredColumns().subList(0, 1) : selected;
   }
 }
