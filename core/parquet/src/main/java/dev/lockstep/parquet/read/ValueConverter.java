@@ -17,6 +17,7 @@ import dev.lockstep.parquet.read.PageReader.Page;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -42,8 +43,7 @@ final class ValueConverter {
   private final @Nullable List<Object> objects;
   private long objectBytes;
 
-  /** Consecutive rows often have equal lists, above all the keys of a map. */
-  private byte @Nullable [] previousList;
+  private final @Nullable PackedLists lists;
 
   private long[] dictionary = {};
   private boolean isDictionaryDeferred;
@@ -57,6 +57,7 @@ final class ValueConverter {
     this.addedScale =
         column.getAnnotation() instanceof Annotation.Decimal ? scale - column.getScale() : 0;
     this.objects = isBinary() || addedScale > 0 ? new ArrayList<>() : null;
+    this.lists = column.needsAssembly() && isBinary() ? new PackedLists() : null;
   }
 
   private boolean isBinary() {
@@ -68,7 +69,7 @@ final class ValueConverter {
   }
 
   @Nullable List<Object> getObjects() {
-    return objects;
+    return lists == null ? objects : lists.finishLists();
   }
 
   void readDictionary(Page page) {
@@ -121,7 +122,16 @@ final class ValueConverter {
   void readValues(Page page, int skippedCount, long[] target, int offset, int count) {
     int end = offset + count;
     boolean isInteger = type == Type.INT32 || type == Type.INT64;
-    if (page.encoding() == Encoding.PLAIN && (type == Type.INT64 || type == Type.DOUBLE)) {
+    if (lists != null) {
+      // The assembler's pages are PLAIN, and it skips rows itself.
+      ByteBuffer input = page.values();
+      for (int i = offset; i < end; i++) {
+        int length = input.getInt();
+        target[i] = lists.addList(input.array(), input.position(), length);
+        input.position(input.position() + length);
+        checkObjectBytes(lists.getByteCount());
+      }
+    } else if (page.encoding() == Encoding.PLAIN && (type == Type.INT64 || type == Type.DOUBLE)) {
       page.values().asLongBuffer().get(skippedCount, target, offset, count);
     } else if (page.encoding() == Encoding.PLAIN && (type == Type.INT32 || type == Type.FLOAT)) {
       IntBuffer stored = page.values().asIntBuffer().position(skippedCount);
@@ -181,15 +191,9 @@ final class ValueConverter {
     if (annotation == Simple.INT96) {
       return Timestamps.toMicros((Instant) column.decodeProleptic(bytes));
     }
-    if (Arrays.equals(bytes, previousList)) {
-      return requireNonNull(objects).size() - 1L;
-    }
-    previousList = column.needsAssembly() ? bytes : null;
+
     objectBytes += bytes.length;
-    if (objectBytes > MAX_OBJECT_BYTES) {
-      throw new InvalidInputException(
-          "its decoded values exceed the limit of %d bytes".formatted(MAX_OBJECT_BYTES));
-    }
+    checkObjectBytes(objectBytes);
     if (annotation == Simple.STRING || annotation == Simple.JSON) {
       return addObject(new String(bytes, UTF_8));
     }
@@ -200,6 +204,13 @@ final class ValueConverter {
         annotation == Simple.UUID
             ? column.decodeProleptic(bytes)
             : UnsafeByteOperations.unsafeWrap(bytes));
+  }
+
+  private static void checkObjectBytes(long byteCount) {
+    if (byteCount > MAX_OBJECT_BYTES) {
+      throw new InvalidInputException(
+          "its decoded values exceed the limit of %d bytes".formatted(MAX_OBJECT_BYTES));
+    }
   }
 
   private void convertIntegers(long[] values, int start, int end) {

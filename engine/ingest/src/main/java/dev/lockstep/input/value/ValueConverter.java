@@ -141,7 +141,8 @@ public final class ValueConverter {
   private Object convertNestedValue(NestedValue value, Column column) {
     if (column.type().kind() != TypeKind.JSON) {
       throw new InvalidInputException(
-          "the value is nested, which needs a nested type or JSON instead of " + column.type());
+          "the value is nested, which needs the type JSON, or a struct, list or map, instead of "
+              + column.type());
     }
     return textValues.parseText(NestedJson.formatValue(value), column.type());
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.parquet.read.PackedLists;
 import dev.lockstep.scan.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,14 +32,14 @@ public final class DictionaryColumn extends DecodedColumn {
    */
   private static final @Nullable String[] SHARED_STRINGS = new String[1 << 14];
 
-  private final Object[] dictionary;
+  private final List<Object> dictionary;
   private final Value @Nullable [] sortedKeys;
   private final long dictionaryBytes;
   private final int maxValueBytes;
 
   private DictionaryColumn(PackedCodes codes, Object[] dictionary, Value @Nullable [] sortedKeys) {
     super(codes);
-    this.dictionary = dictionary;
+    this.dictionary = Arrays.asList(dictionary);
     this.sortedKeys = sortedKeys;
     long totalBytes = 0;
     int maxBytes = Long.BYTES;
@@ -51,8 +52,19 @@ public final class DictionaryColumn extends DecodedColumn {
     this.maxValueBytes = maxBytes;
   }
 
+  private DictionaryColumn(PackedCodes codes, PackedLists lists) {
+    super(codes);
+    this.dictionary = lists;
+    this.sortedKeys = null;
+    this.dictionaryBytes = lists.getByteCount();
+    this.maxValueBytes = Math.max(Long.BYTES, lists.getMaxLength());
+  }
+
   /** Returns a {@link LongColumn} instead if all values are NULL or integers of 64 bits. */
   static DecodedColumn create(long[] indexes, BitSet nulls, List<Object> values) {
+    if (values instanceof PackedLists lists) {
+      return new DictionaryColumn(new PackedCodes(indexes, nulls), lists);
+    }
     Object[] dictionary = values.toArray(Object[]::new);
     boolean hasOnlyLongs = true;
     for (int i = 0; i < dictionary.length; i++) {
@@ -99,16 +111,16 @@ public final class DictionaryColumn extends DecodedColumn {
   /** Returns the same values, with codes that are ordered as the values are. */
   public DictionaryColumn sortDictionary() {
     record IndexedKey(Value key, int index) {}
-    IndexedKey[] entries = new IndexedKey[dictionary.length];
-    Arrays.setAll(entries, index -> new IndexedKey(encodeValue(dictionary[index]), index));
+    IndexedKey[] entries = new IndexedKey[dictionary.size()];
+    Arrays.setAll(entries, index -> new IndexedKey(encodeValue(dictionary.get(index)), index));
     Arrays.sort(entries, Comparator.comparing(IndexedKey::key));
     List<Value> keys = new ArrayList<>();
     List<Object> values = new ArrayList<>();
-    int[] ranks = new int[dictionary.length];
+    int[] ranks = new int[dictionary.size()];
     for (IndexedKey entry : entries) {
       if (keys.isEmpty() || !keys.getLast().equals(entry.key())) {
         keys.add(entry.key());
-        values.add(dictionary[entry.index()]);
+        values.add(dictionary.get(entry.index()));
       }
       ranks[entry.index()] = keys.size() - 1;
     }
@@ -138,7 +150,7 @@ public final class DictionaryColumn extends DecodedColumn {
   @Override
   void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
     codes.copyRows(rows, buffer, 0);
-    boolean isDecimal = dictionary[0] instanceof Number;
+    boolean isDecimal = dictionary.getFirst() instanceof Number;
     long nullCode = codes.getNullCode();
     Object[] values = target.getObjects();
     for (int i = 0, count = rows.count(); i < count; i++) {
@@ -146,20 +158,20 @@ public final class DictionaryColumn extends DecodedColumn {
         continue;
       }
       if (isDecimal) {
-        target.setValue(offset + i, dictionary[(int) buffer[i]]);
+        target.setValue(offset + i, dictionary.get((int) buffer[i]));
       } else {
-        values[offset + i] = dictionary[(int) buffer[i]];
+        values[offset + i] = dictionary.get((int) buffer[i]);
       }
     }
   }
 
   Object getEntry(int code) {
-    return dictionary[code];
+    return dictionary.get(code);
   }
 
   @Override
   Object getKey(int row) {
-    return dictionary[(int) codes.getCode(row)];
+    return dictionary.get((int) codes.getCode(row));
   }
 
   @Override
