@@ -127,7 +127,7 @@ final class ValueConverter {
       ByteBuffer input = page.values();
       for (int i = offset; i < end; i++) {
         int length = input.getInt();
-        target[i] = lists.addList(input.array(), input.position(), length);
+        target[i] = lists.addList(input.array(), input.arrayOffset() + input.position(), length);
         input.position(input.position() + length);
         checkObjectBytes(lists.getByteCount());
       }

@@ -123,6 +123,14 @@ public final class Coercions {
 
   /** Converts {@code value} for a column of {@code type}. */
   public static Expression assignValue(Context context, Expression value, SqlType type) {
+    if (type.engineName().matches("(?s)(STRUCT|MAP)\\(.*") && !value.isUnboundParameter()) {
+      // Clients see these types as JSON. The statement itself parses that, and checks the fields.
+      boolean isText =
+          value.getKind() == Kind.UNKNOWN
+              || value.getKind() == Kind.TEXT
+              || value.getType().isJson();
+      return isText ? value.findConstant().map(Expression::ofString).orElse(value) : value;
+    }
     boolean isSame = value.isNull() || (value.getType().isInteger() && type.isNumber());
     Expression converted =
         isSame ? value : Numerics.replaceKeys(context, context.cast(value, type));

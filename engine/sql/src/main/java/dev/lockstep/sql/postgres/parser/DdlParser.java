@@ -265,6 +265,9 @@ public final class DdlParser {
     }
     SessionKeywords.checkColumnName(cursor);
     String name = cursor.copyItem();
+    while (cursor.isAt(".")) {
+      name += cursor.copyItem() + cursor.copyItem();
+    }
     return cursor.isAt(",") || cursor.isAt(")") ? name : name + readColumnType();
   }
 
