@@ -58,10 +58,13 @@ public final class SyntheticDataset {
 
   private final int writerCount;
   private final int rank;
+  private final byte[] fileContent;
   private ListMultimap<Integer, FileEntry.Key> backlog = ArrayListMultimap.create();
   private long latestVersion;
 
-  public SyntheticDataset(int rank, int writerCount) {
+  /** Each file has {@code fileBytes} zeros. */
+  public SyntheticDataset(int rank, int writerCount, int fileBytes) {
+    this.fileContent = new byte[fileBytes];
     this.rank = rank;
     this.writerCount = writerCount;
   }
@@ -179,7 +182,7 @@ public final class SyntheticDataset {
         SCHEMA.id());
   }
 
-  private static EntryContent createRows(DataPack pack, List<Value> tenants) {
+  private EntryContent createRows(DataPack pack, List<Value> tenants) {
     ColumnBounds range = ColumnBounds.of(Value.ofLong(1), Value.ofLong(1L << 40), false);
     Bounds bounds =
         new Bounds(
@@ -188,6 +191,6 @@ public final class SyntheticDataset {
                 id -> id == TENANT_COLUMN_ID ? ColumnBounds.ofValues(tenants, false) : range));
     return new EntryContent.Rows(
         new DataFile(
-            pack.addFile(new byte[8]), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds));
+            pack.addFile(fileContent), 50, SCHEMA.id(), SCHEMA.getColumnIds(), List.of(), bounds));
   }
 }

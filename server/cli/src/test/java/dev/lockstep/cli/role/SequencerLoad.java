@@ -50,14 +50,17 @@ import java.util.stream.IntStream;
 
 /**
  * Loads a running sequencer with the change sets of the reference workload and of its compaction,
- * without their files, and with followers that discard the feed. The cluster's nodes must have only
- * the sequencer duty. journal/commit-throughput.md shows how to run it.
+ * with files of zeros, and with followers that discard the feed. The cluster's nodes must have only
+ * the sequencer duty. testing/scripts/measure-sequencer runs it.
  */
 final class SequencerLoad {
   private static final Scheduler SCHEDULER = SystemScheduler.INSTANCE;
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration RAMP_DURATION = Duration.ofSeconds(20);
+
+  /** The 21 files of a commit of the reference workload have about 1,000 rows. */
+  private static final int FILE_BYTES = 1000;
 
   private final CommitService commits;
   private final BlockingQueue<Long> latencyMillis = new LinkedBlockingQueue<>();
@@ -135,7 +138,7 @@ final class SequencerLoad {
     double weightSum = IntStream.rangeClosed(1, datasetCount).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= datasetCount; rank++) {
       SyntheticDataset dataset =
-          new SyntheticDataset(rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)));
+          new SyntheticDataset(rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)), FILE_BYTES);
       SCHEDULER.execute(
           () -> {
             SCHEDULER.sleep(
