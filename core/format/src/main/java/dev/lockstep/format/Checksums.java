@@ -16,7 +16,13 @@ public final class Checksums {
   private Checksums() {}
 
   public static int compute(byte[] bytes) {
-    return compute(ByteBuffer.wrap(bytes));
+    return compute(bytes, 0, bytes.length);
+  }
+
+  public static int compute(byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, length);
+    return (int) checksum.getValue();
   }
 
   /** Returns the checksum of the remaining bytes without moving the position of {@code bytes}. */

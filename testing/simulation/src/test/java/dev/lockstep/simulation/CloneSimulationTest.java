@@ -40,15 +40,15 @@ class CloneSimulationTest {
         @Override
         public void adaptCache(Node node, SealedPack pack) {
           Head head =
-              requireNonNull(pack.getNodesByRef().get(pack.getPointer().head())).decode(Head.CODEC);
+              requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head())).decode(Head.CODEC);
           NodeRef holds = head.sourceHolds();
-          if (holds != null && pack.getNodesByRef().containsKey(holds)) {
+          if (holds != null && pack.getNodes().listNodes().containsKey(holds)) {
             NodeWriter writer =
                 new PackWriter(PackId.PROVISIONAL_EPOCH, 1)
                     .openScope(PackWriter.SHARED_SCOPE, node.cache());
             var edits = SourceHold.TREE.createEdits();
             for (SourceHold hold :
-                SourceHold.TREE.getValues(requireNonNull(pack.getNodesByRef().get(holds)))) {
+                SourceHold.TREE.getValues(requireNonNull(pack.getNodes().listNodes().get(holds)))) {
               edits.put(
                   hold.getKey(),
                   Optional.of(

@@ -214,7 +214,7 @@ enum ProtocolBug implements NodeAdapter {
       PackWriter scratchPack = new PackWriter(PackId.PROVISIONAL_EPOCH, 1);
       NodeWriter writer = scratchPack.openScope(PackWriter.SHARED_SCOPE, node.cache());
       pack.getNodes()
-          .nodes()
+          .listNodes()
           .forEach(
               (ref, written) -> {
                 List<NodeRef> members = written.getChildren();
@@ -262,7 +262,7 @@ enum ProtocolBug implements NodeAdapter {
       Node node, SealedPack pack, Function<Head, @Nullable NodeRef> child) {
     NodeRef newRef =
         child.apply(
-            requireNonNull(pack.getNodesByRef().get(pack.getPointer().head())).decode(Head.CODEC));
+            requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head())).decode(Head.CODEC));
     node.commits()
         .getHeadTracker()
         .findCachedHead()

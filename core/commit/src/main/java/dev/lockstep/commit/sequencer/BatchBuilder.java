@@ -19,7 +19,6 @@ import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
-import dev.lockstep.format.edit.PendingCommit;
 import dev.lockstep.format.edit.PositionMovedException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
@@ -53,7 +52,6 @@ final class BatchBuilder {
 
   private final WriteLog writeLog;
   private final IndexWriter indexWriter;
-  private final CommitWindow window;
   private final NodeReader cachedReader;
 
   /** The earlier refusals of the commits in {@code batch}, and those that clients are reading. */
@@ -65,7 +63,7 @@ final class BatchBuilder {
   private Batch batch = new Batch();
   private HeadEditor editor;
 
-  /** Set while each commit gets its own pack. The window then stays empty. */
+  /** Set while each commit gets its own pack. */
   private @Nullable PackSizeLimit sizeLimit;
 
   /** Completes when the latest version of {@code editor} is published. */
@@ -87,7 +85,6 @@ final class BatchBuilder {
     this.reservations = reservations;
     this.rowLocks = rowLocks;
     this.publisher = publisher;
-    this.window = new CommitWindow(context.scheduler(), fence);
     this.cachedReader = pinnedNodes.createReader(context.nodeCache().getCachedOnlyReader());
     this.epoch = fence.getEpoch();
     this.editor = openEditor();
@@ -120,8 +117,7 @@ final class BatchBuilder {
   }
 
   /**
-   * Returns the future answer to {@code proposal}. After an exception the intent is still open. A
-   * commit needs an empty window.
+   * Returns the future answer to {@code proposal}. After an exception the intent is still open.
    */
   CompletableFuture<SequencerResponse> decideProposal(OpenIntent intent, Proposal proposal) {
     if (!intent.startDeciding()) {
@@ -143,66 +139,8 @@ final class BatchBuilder {
     }
   }
 
-  CommitWindow getWindow() {
-    return window;
-  }
-
-  boolean canStartCommit() {
-    return !window.isFull() && !editor.mayHaveStaleCommits();
-  }
-
-  /**
-   * Adds {@code submission} to the window. Returns false if it needs {@link #decideProposal}
-   * instead.
-   */
-  boolean tryStartCommit(Submission submission) {
-    if (sizeLimit != null && !sizeLimit.requiresIsolation()) {
-      sizeLimit = null;
-    }
-    if (sizeLimit == null
-        && submission.proposal instanceof Proposal.Commit commit
-        && !commit.independentDatasets().isEmpty()
-        && submission.intent.startCommitting()) {
-      window.addTask(new CommitWindow.Task(submission, startCommit(submission.intent, commit)));
-      return true;
-    }
-    return false;
-  }
-
-  private PendingCommit startCommit(OpenIntent intent, Proposal.Commit commit) {
-    Set<String> datasets = commit.independentDatasets();
-    OrderedScreen screen = new OrderedScreen(commit, writeLog, window.listTasks(datasets));
-    return editor.startCommit(
-        toKeyedChanges(intent, commit), datasets, getReader(commit), screen::checkReads);
-  }
-
-  /**
-   * Answers the oldest commit of the window, which must have a result. Its failure affects no other
-   * commit.
-   */
-  void finishOldestCommit() {
-    CommitWindow.Task task = window.removeOldest();
-    Submission submission = task.submission();
-    try {
-      submission.answerWith(answerCommit(submission.intent, submission.getCommit(), task.commit()));
-    } catch (RuntimeException e) {
-      submission.intent.cancelDeciding();
-      submission.response.completeExceptionally(e);
-    }
-    if (editor.isComplete()) {
-      editor.fillVersions();
-      latestPublication = sealPack();
-    } else if (window.isEmpty() && batch.listOutcomes().isEmpty()) {
-      // The gaps that failed commits leave could fill the pack, which nothing would then seal.
-      editor = editor.openReplacement();
-    }
-  }
-
   private NodeReader getReader(Proposal.Commit commit) {
-    return commit
-        .pinnedNodes()
-        .createReader(
-            commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader);
+    return commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader;
   }
 
   private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
@@ -219,19 +157,9 @@ final class BatchBuilder {
     return batch.getPublication();
   }
 
-  /** Returns whether the batch waits only for its pending commits, and new ones join the next. */
-  boolean isClosed() {
-    return editor.isClosed();
-  }
-
-  /**
-   * Hands the batch to the publisher, once its pending commits have finished. A batch that only
-   * discards attempts needs no pack.
-   */
+  /** Hands the batch to the publisher. A batch that only discards attempts needs no pack. */
   void closeBatch() {
-    if (!window.isEmpty()) {
-      editor.closePack();
-    } else if (batch.listOutcomes().isEmpty() && renewedRefusals.isEmpty()) {
+    if (batch.listOutcomes().isEmpty() && renewedRefusals.isEmpty()) {
       publisher.addBatch(batch, null);
       batch = new Batch();
     } else {
@@ -276,25 +204,30 @@ final class BatchBuilder {
 
   private CompletableFuture<SequencerResponse> decideCommit(
       OpenIntent intent, Proposal.Commit commit) {
+    if (sizeLimit != null && !sizeLimit.requiresIsolation()) {
+      sizeLimit = null;
+    }
     checkState(sizeLimit == null || !isFull(), "an isolated commit needs a batch without outcomes");
     try {
-      PendingCommit pending = startCommit(intent, commit);
-      pending.applyChanges();
-      return answerCommit(intent, commit, pending);
+      return applyCommit(intent, commit);
     } finally {
       if (sizeLimit != null && batch.listOutcomes().isEmpty()) {
-        // The editor has only this commit, which has failed, or the gap that it has left.
+        // The editor has only this commit, which has exceeded the limit.
         editor = openEditor();
       }
     }
   }
 
-  private CompletableFuture<SequencerResponse> answerCommit(
-      OpenIntent intent, Proposal.Commit commit, PendingCommit pending) {
+  private CompletableFuture<SequencerResponse> applyCommit(
+      OpenIntent intent, Proposal.Commit commit) {
     pinnedNodes.pinAll(commit.pinnedNodes());
+    NodeReader reader = getReader(commit);
     long version;
     try {
-      version = editor.finishCommit(pending, context.clusterClock().getTime());
+      OrderedScreen.checkReads(commit, writeLog, editor.getSnapshot(reader));
+      context.scheduler().markComputation();
+      version =
+          editor.apply(toKeyedChanges(intent, commit), context.clusterClock().getTime(), reader);
     } catch (OrderedScreen.UndecidedException _) {
       intent.cancelDeciding();
       reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());

@@ -244,7 +244,12 @@ final class CommitHandler {
             ? new AttachedPack(
                 intent.getIntent().stagingPrefix().getDataPackKey(), request.getDataPack())
             : null;
-    Set<String> datasets = changeSet.findIndependentDatasets().map(Set::copyOf).orElse(Set.of());
+    if (attachedPack != null) {
+      attachedPack.verifyFiles(changeSet);
+    }
+    boolean readsOldNodes =
+        changeSet.isMaintenance()
+            && !changeSet.changes().stream().allMatch(Change.Compact.class::isInstance);
     List<WriteLog.Write> writes =
         digester.createWrites(
             Snapshot.open(nodeCache, publisher.getPublishedPointer()),
@@ -254,7 +259,7 @@ final class CommitHandler {
     PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
-      if (missCount > 0 || (changeSet.isMaintenance() && datasets.isEmpty())) {
+      if (missCount > 0 || readsOldNodes) {
         loadNodes(pinnedNodes.createPinningReader(nodeCache), changeSet, screenedVersion);
       }
       boolean mayBlock = missCount >= MAX_CACHE_MISSES;
@@ -271,9 +276,7 @@ final class CommitHandler {
                 attachedPack,
                 mayBlock,
                 pinnedNodes,
-                mayBlock ? Set.of() : datasets,
-                request.getWrittenRowsList(),
-                request.getChangeSet().size() + request.getDataPack().size()));
+                request.getWrittenRowsList()));
       } catch (NodeNotCachedException e) {
         LOG.debug("attempt={} left the serial section", intent.getIntent().getAttemptId(), e);
       }

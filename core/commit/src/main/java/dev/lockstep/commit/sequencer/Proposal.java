@@ -20,7 +20,6 @@ public sealed interface Proposal {
    * @param attachedPack null if the writer has stored the data pack
    * @param mayBlock lets the serial section read the store, which stalls all other commits
    * @param pinnedNodes what its request has loaded after a miss, which sealing may need too
-   * @param independentDatasets empty unless it may be applied concurrently with other commits
    */
   record Commit(
       ChangeSet changeSet,
@@ -32,9 +31,7 @@ public sealed interface Proposal {
       @Nullable AttachedPack attachedPack,
       boolean mayBlock,
       PinnedNodes pinnedNodes,
-      Set<String> independentDatasets,
-      List<LockedRow> writtenRows,
-      int requestBytes)
+      List<LockedRow> writtenRows)
       implements Proposal {}
 
   /** Records a conflict as the key's outcome. */

@@ -125,9 +125,7 @@ public final class Publisher {
       fence.checkActive();
       previous = sealedPointer;
       if (content != null) {
-        context
-            .nodeCache()
-            .holdUnpublished(content.pack().getPackId(), content.pack().getNodesByRef());
+        content.pack().holdInCache(context.nodeCache());
         sealedPointer = content.pack().getPointer();
       }
       pipeline.add(pending);

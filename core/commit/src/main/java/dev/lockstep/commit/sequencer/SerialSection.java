@@ -27,7 +27,6 @@ final class SerialSection {
 
   private final TermFence fence;
   private final BatchBuilder builder;
-  private final CommitWindow window;
   private final Publisher publisher;
   private final Reservations reservations;
   private final Admission admission;
@@ -49,7 +48,6 @@ final class SerialSection {
       Scheduler scheduler) {
     this.fence = fence;
     this.builder = builder;
-    this.window = builder.getWindow();
     this.publisher = publisher;
     this.reservations = reservations;
     this.admission = admission;
@@ -87,13 +85,9 @@ final class SerialSection {
 
   /** Blocks until the term ends. */
   void runBatches() {
-    window.startWorkers(changed::wakeWaiters);
     while (!fence.hasEnded()) {
       retryDeferredSubmissions();
       decideQueuedSubmissions();
-      if (window.canRemoveOldest()) {
-        builder.finishOldestCommit();
-      }
       while (!renewals.isEmpty()) {
         Renewal renewal = renewals.remove();
         var _ = builder.renewRefusal(renewal.refusal()).thenAccept(renewal.publication()::complete);
@@ -108,7 +102,6 @@ final class SerialSection {
           () ->
               fence.hasEnded()
                   || canDecide()
-                  || window.canRemoveOldest()
                   || !renewals.isEmpty()
                   || canSeal()
                   || publisher.hasCapacity() != hadCapacity,
@@ -117,7 +110,7 @@ final class SerialSection {
   }
 
   private void retryDeferredSubmissions() {
-    if (window.isEmpty() || scheduler.hasElapsed(retriedAtNanos, DEFERRAL_POLL_INTERVAL)) {
+    if (queue.countSubmissions() == 0 || scheduler.hasElapsed(retriedAtNanos, DEFERRAL_POLL_INTERVAL)) {
       retriedAtNanos = scheduler.getNanos();
       queue.returnSubmissions(deferred);
       deferred.clear();
@@ -129,17 +122,6 @@ final class SerialSection {
       decideSubmission(queue.removeFirst());
       if (canSeal()) {
         return;
-      }
-    }
-  }
-
-  /** Returns early if the term ends. */
-  private void drainWindow() {
-    while (!window.isEmpty() && !fence.hasEnded()) {
-      if (window.canRemoveOldest()) {
-        builder.finishOldestCommit();
-      } else {
-        changed.waitUntil(() -> fence.hasEnded() || window.canRemoveOldest(), IDLE_TIMEOUT);
       }
     }
   }
@@ -158,13 +140,6 @@ final class SerialSection {
       deferred.add(submission);
       return;
     }
-    if (builder.tryStartCommit(submission)) {
-      return;
-    }
-    if (submission.proposal instanceof Proposal.Commit || window.hasIntent(submission.intent)) {
-      drainWindow();
-      fence.checkActive();
-    }
     try {
       submission.answerWith(builder.decideProposal(submission.intent, submission.proposal));
     } catch (RuntimeException e) {
@@ -173,11 +148,11 @@ final class SerialSection {
   }
 
   private boolean canDecide() {
-    return queue.countSubmissions() > 0 && !builder.isFull() && builder.canStartCommit();
+    return queue.countSubmissions() > 0 && !builder.isFull();
   }
 
   private boolean hasSealableBatch() {
-    return !builder.isEmpty() && !builder.isClosed() && publisher.hasCapacity();
+    return !builder.isEmpty() && publisher.hasCapacity();
   }
 
   private boolean canSeal() {

@@ -5,7 +5,7 @@ import dev.lockstep.commit.sequencer.intent.OpenIntent;
 import java.util.concurrent.CompletableFuture;
 
 /** A proposal in the queue of the serial section. Compared by identity. */
-public final class Submission {
+final class Submission {
   final OpenIntent intent;
   final Proposal proposal;
   final CompletableFuture<SequencerResponse> response = new CompletableFuture<>();
@@ -13,10 +13,6 @@ public final class Submission {
   Submission(OpenIntent intent, Proposal proposal) {
     this.intent = intent;
     this.proposal = proposal;
-  }
-
-  public Proposal.Commit getCommit() {
-    return (Proposal.Commit) proposal;
   }
 
   void answerWith(CompletableFuture<SequencerResponse> answer) {

@@ -2,8 +2,7 @@
  * Orders commits, writes metadata packs and publishes them with one compare-and-swap.
  *
  * <p>An idle sequencer seals a batch at once, and a busy one at short intervals, with several packs
- * in flight. Commits that only add or remove entries, in disjoint datasets, write their manifests
- * in parallel. Maintenance has its own queue, which gets every other turn. A commit whose metadata
+ * in flight. One thread applies all commits, and copies their entries as the writers encoded them. Maintenance has its own queue, which gets every other turn. A commit whose metadata
  * is not cached leaves the serial section, reads it, and queues again. A younger key cannot reserve
  * tables during another's reservation, or during a cooldown of three times its duration.
  *

@@ -1,4 +1,5 @@
 package dev.lockstep.format.change;
+import dev.lockstep.format.table.EncodedContents;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -58,12 +59,15 @@ public sealed interface Change {
 
   /** Returns the same change, with each data file of an added entry replaced by {@code mapper}. */
   default Change mapFiles(UnaryOperator<DataFile> mapper) {
-    List<EntryContent> contents =
-        Lists.transform(listContents(), content -> content.mapFiles(mapper));
+    return withContents(Lists.transform(listContents(), content -> content.mapFiles(mapper)));
+  }
+
+  /** Returns the same change, with {@code contents} in place of {@link #listContents}. */
+  default Change withContents(List<EntryContent> contents) {
     return switch (this) {
       case WriteRows write -> new WriteRows(write.target(), contents, write.keyHashes());
       case Compact compact ->
-          new Compact(compact.target(), compact.snapshotVersion(), compact.removed(), contents);
+          new Compact(compact.target(), compact.snapshotVersion(), compact.removed(), contents, compact.positionStride());
       case RestoreEntries(TableTarget target, List<FileEntry> entries, var index) ->
           new RestoreEntries(
               target,
@@ -196,7 +200,7 @@ public sealed interface Change {
   record WriteRows(TableTarget target, List<EntryContent> contents, @Nullable KeyHashes keyHashes)
       implements OnTable {
     public WriteRows {
-      contents = List.copyOf(contents);
+      contents = contents instanceof EncodedContents ? contents : List.copyOf(contents);
     }
   }
 
@@ -266,7 +270,7 @@ public sealed interface Change {
 
     public Compact {
       removed = List.copyOf(removed);
-      contents = List.copyOf(contents);
+      contents = contents instanceof EncodedContents ? contents : List.copyOf(contents);
       checkArgument(!removed.isEmpty(), "a compaction of %s removes no entry", target.name());
     }
 

@@ -1,4 +1,5 @@
 package dev.lockstep.format.change;
+import dev.lockstep.format.table.EncodedContents;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -36,9 +37,15 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
   }
 
   public FeatureSet getRequiredFeatures() {
-    return changes.stream()
-        .map(Change::getRequiredFeatures)
-        .reduce(FeatureSet.NONE, FeatureSet::plus);
+    FeatureSet features = FeatureSet.NONE;
+    for (Change change : changes) {
+      features =
+          features.plus(
+              change instanceof Change.WriteRows(_, EncodedContents contents, _)
+                  ? contents.getDeclaredFeatures()
+                  : change.getRequiredFeatures());
+    }
+    return features;
   }
 
   /** Returns the existing tables that the commit changes. */
@@ -48,38 +55,6 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
         .map(change -> ((Change.OnTable) change).target())
         .distinct()
         .toList();
-  }
-
-  /**
-   * Returns the normalized names of the datasets that the commit reads or changes, if it only adds
-   * and removes entries and moves positions. Such commits commute when their datasets are disjoint.
-   */
-  public Optional<Set<String>> findIndependentDatasets() {
-    List<Optional<String>> changedDatasets =
-        Lists.transform(changes, ChangeSet::findIndependentDataset);
-    if (changedDatasets.contains(Optional.<String>empty())
-        || readSet.definitions().stream().anyMatch(DefinitionRead::spansDatasets)) {
-      return Optional.empty();
-    }
-    Stream<String> tableDatasets =
-        Stream.concat(
-            changedDatasets.stream().flatMap(Optional::stream),
-            readSet.reads().stream().map(read -> read.target().name().dataset()));
-    return Optional.of(
-        Stream.concat(
-                tableDatasets,
-                readSet.definitions().stream().flatMap(read -> read.findDataset().stream()))
-            .map(Identifiers::normalize)
-            .collect(Collectors.toSet()));
-  }
-
-  private static Optional<String> findIndependentDataset(Change change) {
-    return switch (change) {
-      case Change.WriteRows write -> Optional.of(write.target().name().dataset());
-      case Change.Compact compact -> Optional.of(compact.target().name().dataset());
-      case Change.MovePosition move -> Optional.of(move.dataset());
-      case Change.RestoreEntries _, Change.WithoutEntries _ -> Optional.empty();
-    };
   }
 
   /** Returns the tables that it changes or has read. */

@@ -52,27 +52,6 @@ public record DefinitionRead(Definition definition, long digest, OptionalLong ex
         isName && currentDigest == ABSENT_DIGEST ? "was dropped or renamed" : "has changed");
   }
 
-  /** Returns whether {@link #findChange} can read nodes below any dataset. */
-  boolean spansDatasets() {
-    return definition instanceof Definition.ViewSearch
-        || (definition instanceof Definition.RelationSearch search
-            && !search.dataset().isLiteral());
-  }
-
-  /** Returns the only dataset below which {@link #findChange} reads nodes, if there is one. */
-  Optional<String> findDataset() {
-    return switch (definition) {
-      case Definition.DatasetList _, Definition.DatasetName _, Definition.ViewSearch _ ->
-          Optional.empty();
-      case Definition.RelationSearch(NamePattern dataset, _) ->
-          Optional.of(dataset).filter(NamePattern::isLiteral).map(NamePattern::text);
-      case Definition.RelationList(String dataset) -> Optional.of(dataset);
-      case Definition.TablePolicies(String dataset, _) -> Optional.of(dataset);
-      case Definition.RelationName(TableName name) -> Optional.of(name.dataset());
-      case Definition.Schema(TableName name) -> Optional.of(name.dataset());
-    };
-  }
-
   private static Stream<String> readValue(
       Definition definition, Snapshot snapshot, boolean isExact) {
     return switch (definition) {

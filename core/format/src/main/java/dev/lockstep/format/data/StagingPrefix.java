@@ -15,6 +15,9 @@ public record StagingPrefix(String attemptId) {
 
   public static final String PACK_SUFFIX = ".pack";
 
+  /** The end of {@link #getDataPackKey}. */
+  public static final String DATA_PACK_SUFFIX = "/0" + PACK_SUFFIX;
+
   private static final Pattern ATTEMPT_ID = Pattern.compile("[0-9a-z]{8,64}");
   private static final Pattern OBJECT_KEY =
       Pattern.compile(ROOT + "([0-9a-z]{2})/([0-9a-z]{6,62})/[\\w-]+\\.\\w+");

@@ -1,4 +1,7 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.FeatureSet;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
@@ -17,36 +20,41 @@ import java.util.List;
  */
 public record AttachedPack(String objectKey, ByteString content) {
 
-  /** Adds the files to {@code files}, and returns {@code changeSet} with their new locations. */
-  ChangeSet embedFiles(ChangeSet changeSet, PackWriter pack, List<EmbeddedFile> files) {
-    List<Change> changes = new ArrayList<>();
+  /** Checks the files of {@code changeSet}. {@link #embedFiles} is in the serial section. */
+  public void verifyFiles(ChangeSet changeSet) {
     for (Change change : changeSet.changes()) {
-      changes.add(
-          change.mapFiles(
-              file -> {
-                if (!file.location().objectKey().equals(objectKey)) {
-                  return file;
-                }
-                files.add(embedFile(((Change.OnTable) change).target().name(), file, pack));
-                return file.withLocation(files.getLast().location());
-              }));
+      for (EncodedContent file : EncodedContents.listEncoded(change.listContents())) {
+        if (file.getObjectKey().equals(objectKey)) {
+          Checksums.verify(getBytes(file).asReadOnlyByteBuffer(), file.getChecksum(), objectKey);
+        }
+      }
     }
-    return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
   }
 
-  private EmbeddedFile embedFile(TableName table, DataFile file, PackWriter pack) {
-    FileLocation source = file.location();
-    ByteString bytes =
-        content.substring(
-            Math.toIntExact(source.offset()), Math.toIntExact(source.offset() + source.length()));
-    Checksums.verify(bytes.asReadOnlyByteBuffer(), source.checksum(), source);
-    FileLocation target =
-        new FileLocation(
-            pack.getPackId().getObjectKey(),
-            pack.reserveBytes(bytes.size()),
-            bytes.size(),
-            source.checksum(),
-            source.tail());
-    return new EmbeddedFile(table, target, file.bounds(), bytes);
+  private ByteString getBytes(EncodedContent file) {
+    return content.substring(
+        Math.toIntExact(file.getOffset()), Math.toIntExact(file.getOffset() + file.getFileBytes()));
+  }
+
+  /** Adds the files to {@code files}, and returns {@code changeSet} with their new locations. */
+  ChangeSet embedFiles(ChangeSet changeSet, PackWriter pack, List<EmbeddedFile> files) {
+    String packKey = pack.getPackId().getObjectKey();
+    FeatureSet features = changeSet.getRequiredFeatures();
+    List<Change> changes = new ArrayList<>(changeSet.changes().size());
+    for (Change change : changeSet.changes()) {
+      List<EncodedContent> contents =
+          new ArrayList<>(EncodedContents.listEncoded(change.listContents()));
+      for (int index = 0; index < contents.size(); index++) {
+        EncodedContent file = contents.get(index);
+        if (file.getObjectKey().equals(objectKey)) {
+          ByteString bytes = getBytes(file);
+          EncodedContent moved = file.moveFile(packKey, pack.reserveBytes(bytes.size()));
+          files.add(new EmbeddedFile(((Change.OnTable) change).target().name(), moved, bytes));
+          contents.set(index, moved);
+        }
+      }
+      changes.add(change.withContents(new EncodedContents(contents, features)));
+    }
+    return new ChangeSet(changes, changeSet.readSet(), changeSet.message());
   }
 }

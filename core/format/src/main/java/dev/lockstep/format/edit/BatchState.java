@@ -37,30 +37,8 @@ record BatchState(
         head.sourceHolds());
   }
 
-  /** Returns the latest version, with {@code newerDatasets} by normalized name. */
-  Snapshot openSnapshot(NodeReader reader, Map<String, Dataset> newerDatasets) {
-    return Snapshot.openProvisional(reader, version, root).withDatasetHints(newerDatasets::get);
-  }
-
-  /**
-   * Writes maintenance versions that change nothing, up to {@code lastVersion}, and returns the
-   * state after each.
-   */
-  List<BatchState> writeEmptyVersions(NodeWriter writer, long lastVersion) {
-    List<BatchState> states = new ArrayList<>();
-    for (BatchState previous = this; previous.version < lastVersion; previous = states.getLast()) {
-      long emptyVersion = previous.version + 1;
-      RootManifest previousRoot = writer.read(previous.root, RootManifest.CODEC);
-      RootManifest manifest =
-          new RootManifest(
-              new CommitInfo(
-                  emptyVersion, Timestamps.toInstant(timestampMicros), "", "", true, List.of()),
-              previousRoot.datasets(),
-              previousRoot.branchIndex());
-      writer.supersede(previous.root);
-      states.add(withRoot(emptyVersion, writer.write(RootManifest.CODEC, manifest)));
-    }
-    return states;
+  Snapshot openSnapshot(NodeReader reader) {
+    return Snapshot.openProvisional(reader, version, root);
   }
 
   BatchState withOutcomes(@Nullable NodeRef newOutcomes) {

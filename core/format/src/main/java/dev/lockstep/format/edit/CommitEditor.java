@@ -59,9 +59,7 @@ final class CommitEditor {
   private final long version;
   private final NamespaceEditor namespace;
   private final RootEditor root;
-  private LedgerEditor ledger;
-  private List<ReferenceChange> addedReferences = List.of();
-  private List<ReferenceChange> removedReferences = List.of();
+  private final LedgerEditor ledger;
   private @Nullable NodeRef versionIndex;
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
@@ -72,14 +70,13 @@ final class CommitEditor {
       PackWriter pack,
       NodeReader source,
       BatchState base,
-      long version,
       long packVersion,
       LedgerEditor ledger) {
     this.pack = pack;
     this.source = source;
     this.writer = pack.openScope(PackWriter.SHARED_SCOPE, source);
     this.base = base;
-    this.version = version;
+    this.version = base.version() + 1;
     RootManifest baseRoot = writer.read(base.root(), RootManifest.CODEC);
     this.namespace = new NamespaceEditor(pack, source, baseRoot.datasets());
     this.branchIndex = baseRoot.branchIndex();
@@ -99,13 +96,11 @@ final class CommitEditor {
   /**
    * Applies the changes and writes everything below the dataset tree.
    *
-   * @param newerDatasets the results of commits that follow the base and have no root yet
    * @param storedHead the head that the batch started from
+   * @param isBusy see {@link TableEditor#writeManifest}
    */
-  void applyChanges(
-      ChangeSet changeSet, Map<String, Dataset> newerDatasets, @Nullable NodeRef storedHead) {
-    namespace.overrideDatasets(newerDatasets);
-    root.checkReads(changeSet.readSet(), base.openSnapshot(writer, newerDatasets));
+  void applyChanges(ChangeSet changeSet, @Nullable NodeRef storedHead, boolean isBusy) {
+    root.checkReads(changeSet.readSet(), base.openSnapshot(writer));
     for (Change change : changeSet.changes()) {
       switch (change) {
         case Change.Checkpoint checkpoint ->
@@ -117,9 +112,7 @@ final class CommitEditor {
         default -> root.apply(change);
       }
     }
-    root.writeTables();
-    addedReferences = ReferenceChange.listForEntries(root.addedEntries, 1);
-    removedReferences = listReleases(root.removedEntries, root.removedSharedEntries);
+    root.writeTables(isBusy);
   }
 
   /** A shared entry was never counted. Its objects only learn that they were needed until now. */
@@ -132,33 +125,14 @@ final class CommitEditor {
             .toList();
   }
 
-  /** Moves the changes, which must be confined to datasets, onto a later state and its ledger. */
-  void rebase(BatchState later, LedgerEditor laterLedger) {
-    RootManifest laterRoot = writer.read(later.root(), RootManifest.CODEC);
-    namespace.rebase(laterRoot.datasets());
-    branchIndex = laterRoot.branchIndex();
-    ledger = laterLedger;
-    versionIndex = later.versionIndex();
-    droppedTables = later.droppedTables();
-    outcomes = later.outcomes();
-    sourceHolds = later.sourceHolds();
-  }
-
-  LedgerEditor getLedger() {
-    return ledger;
-  }
-
-  /**
-   * Writes the root and returns the state after the commit.
-   *
-   * @param previous the base, followed by any empty versions
-   */
-  BatchState writeRoot(BatchState previous, ChangeSet changeSet, String key, Instant now) {
+  /** Writes the root and returns the state after the commit. */
+  BatchState writeRoot(ChangeSet changeSet, String key, Instant now) {
     NodeRef datasets = namespace.writeDatasetTree();
-    if (!ledger.addReferences(writer, addedReferences, version)) {
+    if (!ledger.addReferences(writer, root.addedReferences.listChanges(), version)) {
       throw new ChangeRefusedException("the version to restore", "has expired");
     }
-    releaseReferences(removedReferences);
+    releaseReferences(root.removedReferences.listChanges());
+    releaseReferences(root.removedSharedReferences.listChanges());
     HoldEditor holds = new HoldEditor(writer, versionIndex, version);
     sourceHolds =
         holds.endHolds(
@@ -169,7 +143,7 @@ final class CommitEditor {
             dropped.put(Value.ofLong(tableId).bytes(), linkDroppedTable(manifest)));
     droppedTables = DROPPED_TABLES.update(writer, droppedTables, dropped);
 
-    long timestampMicros = Math.max(previous.timestampMicros(), Timestamps.toMicros(now));
+    long timestampMicros = Math.max(base.timestampMicros(), Timestamps.toMicros(now));
     editBranches(changeSet, Timestamps.toInstant(timestampMicros));
     CommitInfo commit =
         new CommitInfo(
@@ -179,7 +153,7 @@ final class CommitEditor {
             changeSet.message(),
             changeSet.isMaintenance(),
             List.copyOf(root.changedTables));
-    writer.supersede(previous.root());
+    writer.supersede(base.root());
     NodeRef rootRef =
         writer.write(RootManifest.CODEC, new RootManifest(commit, datasets, branchIndex));
     return new BatchState(
@@ -304,7 +278,7 @@ final class CommitEditor {
       if (remainingRecords == 0) {
         TableEditor editor = TableEditor.open(writer, version, /* epochSecond= */ 0, manifest);
         editor.removeEntries(entries.stream().map(FileEntry::getKey).toList());
-        edits.put(item.getKey(), linkDroppedTable(editor.writeManifest()));
+        edits.put(item.getKey(), linkDroppedTable(editor.writeManifest(/* isBusy= */ false)));
         break;
       }
       edits.put(item.getKey(), Optional.empty());

@@ -33,10 +33,8 @@ public record DatasetUpdate(
     var proto =
         RootProtos.DatasetUpdate.newBuilder()
             .setKey(key)
-            .setNodeRefs(CompactRefs.encodeRefs(nodes.nodes().keySet()))
-            .setSupersededRefs(CompactRefs.encodeRefs(nodes.superseded()))
+            .setNodes(nodes.toProto())
             .addAllChangedTables(Lists.transform(changedTables, TableName::toProto));
-    nodes.nodes().values().forEach(node -> proto.addNodes(node.toBytes()));
     if (dataset != null) {
       proto
           .setExists(true)
@@ -47,17 +45,13 @@ public record DatasetUpdate(
   }
 
   public static DatasetUpdate fromBytes(ByteString bytes) {
-    var proto = Messages.parse(RootProtos.DatasetUpdate.parser(), bytes);
-    Map<NodeRef, Node> nodes = new LinkedHashMap<>();
-    Iterator<ByteString> contents = proto.getNodesList().iterator();
-    CompactRefs.decodeRefs(proto.getNodeRefs())
-        .forEach(ref -> nodes.put(ref, Node.parse(ref, contents.next())));
+    var proto = Messages.parseWithoutCopying(RootProtos.DatasetUpdate.parser(), bytes);
     return new DatasetUpdate(
         proto.getKey(),
         proto.getExists()
             ? new Dataset(proto.getName(), NodeRef.decode(proto.getRelationsList()))
             : null,
-        new NodeBatch(nodes, CompactRefs.decodeRefs(proto.getSupersededRefs())),
+        NodeBatch.fromProto(proto.getNodes()),
         Lists.transform(proto.getChangedTablesList(), TableName::fromProto));
   }
 }

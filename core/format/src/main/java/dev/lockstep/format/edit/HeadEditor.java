@@ -1,4 +1,5 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.pack.PackId;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -57,7 +58,11 @@ public final class HeadEditor {
     }
   }
 
-  private record NextPack(PackWriter writer, long firstVersion) {}
+  /** From this mean number of commits in a pack on, see {@link TableEditor#writeManifest}. */
+  private static final int MIN_BUSY_PACK_COMMITS = 4;
+
+  /** The weight of the latest pack in that mean. */
+  private static final double PACK_WEIGHT = 0.125;
 
   /** Any manifest may use these, whatever its commit changes. */
   private static final FeatureSet ALWAYS_REQUIRED_FEATURES = FeatureSet.of(Feature.ENTRY_GROUPS);
@@ -69,12 +74,10 @@ public final class HeadEditor {
   private final NavigableMap<ByteString, Optional<VersionIndex.VersionRecord>> newVersions =
       VersionIndex.TREE.createEdits();
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
-  private final List<ChangeSet> changeSets = new ArrayList<>();
+  private final List<TableName> changedTables = new ArrayList<>();
   private final List<EmbeddedFile> files = new ArrayList<>();
-  private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
-  private final Map<String, PendingCommit> lastPendingByDataset = new HashMap<>();
-  private @Nullable NextPack nextPack;
-  private boolean mayHaveStaleCommits;
+  private FeatureSet features = ALWAYS_REQUIRED_FEATURES;
+  private double meanPackCommits;
   private BatchState state;
   private @Nullable NodeRef conflictIndex;
   private OptionalLong publishedVersion = OptionalLong.empty();
@@ -177,87 +180,58 @@ public final class HeadEditor {
     return state.version();
   }
 
-  /** Returns the size of the pack to which the next commit writes. */
   public int getSizeBytes() {
-    PackWriter open = nextPack == null ? pack : nextPack.writer;
-    return open.getPackBytes() + open.getCheckpointBytes();
+    return pack.getPackBytes() + pack.getCheckpointBytes();
   }
 
   /** Returns the latest version of the batch. Stored nodes are read from {@code source}. */
   public Snapshot getSnapshot(NodeReader source) {
-    return state.openSnapshot(pack.openScope(PackWriter.SHARED_SCOPE, source), Map.of());
+    return state.openSnapshot(pack.openScope(PackWriter.SHARED_SCOPE, source));
   }
 
-  /** As {@link #apply(ChangeSet, String, Instant, NodeReader)}, blocking on cache misses. */
+  /** As {@link #apply(KeyedChanges, Instant, NodeReader)}, blocking on cache misses. */
   public long apply(ChangeSet changeSet, String key, Instant now) {
-    return apply(changeSet, key, now, reader);
+    return apply(new KeyedChanges(changeSet, key), now, reader);
   }
 
   /**
-   * Applies {@code changeSet} and returns its version. It checks names, ids and schemas, but not
-   * row conflicts; see {@link ConflictScreen}. After any exception the batch is as it was.
+   * Applies {@code commit} and returns its version. It checks names, ids and schemas, but not row
+   * conflicts; see {@link ConflictScreen}. After any exception the batch is as it was.
    *
    * @param source reads stored nodes; a cache-only reader keeps the call from blocking
    * @throws ChangeRefusedException if a change does not fit the latest version
    */
-  public long apply(ChangeSet changeSet, String key, Instant now, NodeReader source) {
-    PendingCommit pending =
-        startCommit(new KeyedChanges(changeSet, key), Set.of(), source, _ -> {});
-    pending.applyChanges();
-    return finishCommit(pending, now);
-  }
-
-  /**
-   * Assigns {@code commit} its version.
-   *
-   * @param datasets its {@link ChangeSet#findIndependentDatasets independent datasets}; without
-   *     any, it must be the only pending commit
-   * @param precondition fails the commit by throwing; only {@code datasets} are current in its
-   *     argument
-   */
-  public PendingCommit startCommit(
-      KeyedChanges commit,
-      Set<String> datasets,
-      NodeReader source,
-      Consumer<Snapshot> precondition) {
-    PendingCommit previous = pendingCommits.peekLast();
-    checkState(
-        previous == null ? nextPack == null : !previous.datasets.isEmpty() && !datasets.isEmpty(),
-        "a commit to datasets=%s cannot start after version=%s",
-        datasets,
-        state.version());
-    PendingCommit pending =
-        new PendingCommit(
-            commit,
-            (previous == null ? state.version() : previous.version) + 1,
-            datasets,
-            nextPack == null
-                ? createBase(pack, getPackVersion())
-                : createBase(nextPack.writer, nextPack.firstVersion),
-            nextPack == null ? source : pack.openScope(PackWriter.SHARED_SCOPE, source),
-            precondition);
-    for (String key : datasets) {
-      PendingCommit predecessor = lastPendingByDataset.get(key);
-      if (predecessor != null) {
-        pending.predecessors.put(key, predecessor);
+  public long apply(KeyedChanges commit, Instant now, NodeReader source) {
+    PackWriter.Savepoint savepoint = pack.createSavepoint();
+    int fileCount = files.size();
+    LedgerEditor commitLedger = ledger.openNested();
+    CommitEditor editor = new CommitEditor(pack, source, state, getPackVersion(), commitLedger);
+    FeatureSet requiredFeatures = commit.changeSet.getRequiredFeatures();
+    try {
+      AttachedPack attached = commit.attachedPack;
+      editor.applyChanges(
+          attached == null ? commit.changeSet : attached.embedFiles(commit.changeSet, pack, files),
+          basePointer == null ? null : basePointer.head(),
+          meanPackCommits >= MIN_BUSY_PACK_COMMITS);
+      if (fileCount == 0 && !files.isEmpty()) {
+        commitLedger.addPackWithFiles(pack.getPackId(), getPackVersion());
+      }
+      state = editor.writeRoot(commit.changeSet, commit.key, now);
+    } catch (RuntimeException e) {
+      pack.rollBack(savepoint);
+      files.subList(fileCount, files.size()).clear();
+      throw e;
+    }
+    commitLedger.mergeIntoParent();
+    changedDatasets.putAll(editor.getChangedDatasets());
+    for (Change change : commit.changeSet.changes()) {
+      if (change instanceof Change.OnTable edit) {
+        changedTables.add(edit.target().name());
       }
     }
-    addPending(pending);
-    return pending;
-  }
-
-  private void addPending(PendingCommit pending) {
-    pendingCommits.add(pending);
-    pending.datasets.forEach(key -> lastPendingByDataset.put(key, pending));
-  }
-
-  private PendingCommit.Base createBase(PackWriter target, long packVersion) {
-    return new PendingCommit.Base(
-        target,
-        packVersion,
-        state,
-        ledger.openNested(),
-        basePointer == null ? null : basePointer.head());
+    features = features.plus(requiredFeatures);
+    indexVersion();
+    return state.version();
   }
 
   /** Returns the first version of the batch. */
@@ -265,131 +239,16 @@ public final class HeadEditor {
     return basePointer == null ? 0 : basePointer.version() + 1;
   }
 
-  /**
-   * Returns whether a pending commit may have built on a discarded result. A commit that starts now
-   * could then be applied twice as well, so on a busy dataset that would never end.
-   */
-  public boolean mayHaveStaleCommits() {
-    return mayHaveStaleCommits;
-  }
-
-  /**
-   * Adds the oldest pending commit to the batch, after its {@link PendingCommit#applyChanges}, and
-   * returns its version. After an exception nothing of it applies, and its version becomes an empty
-   * maintenance version unless it can be assigned again.
-   */
-  public long finishCommit(PendingCommit pending, Instant now) {
-    checkState(
-        !isComplete() && pendingCommits.remove().equals(pending),
-        "version=%s is not the oldest pending one of its pack",
-        pending.version);
-    pending.predecessors.clear();
-    boolean hasSuccessor = false;
-    for (String key : pending.datasets) {
-      hasSuccessor |= !lastPendingByDataset.remove(key, pending);
-    }
-    try {
-      if (pending.isStale(state)) {
-        mayHaveStaleCommits |= hasSuccessor;
-        pending.applyAgain(createBase(pack, getPackVersion()));
-      }
-      appendCommit(pending, now);
-      return pending.version;
-    } catch (RuntimeException e) {
-      mayHaveStaleCommits |= hasSuccessor && pending.isApplied();
-      pending.getResult().writer().discardNodes();
-      throw e;
-    } finally {
-      mayHaveStaleCommits &= !pendingCommits.isEmpty();
-    }
-  }
-
-  private void appendCommit(PendingCommit pending, Instant now) {
-    PendingCommit.Result result = pending.getResult();
-    CommitEditor editor = result.editor();
-    if (editor == null) {
-      throw requireNonNull(result.failure());
-    }
-    if (!pending.datasets.isEmpty()) {
-      editor.rebase(state, ledger.openNested());
-    }
-    if (files.isEmpty() && !result.files().isEmpty()) {
-      editor.getLedger().addPackWithFiles(pack.getPackId(), getPackVersion());
-    }
-    List<BatchState> emptyVersions =
-        state.writeEmptyVersions(pending.openSharedWriter(), pending.version - 1);
-    BatchState next =
-        editor.writeRoot(
-            emptyVersions.isEmpty() ? state : emptyVersions.getLast(),
-            pending.commit.changeSet,
-            pending.commit.key,
-            now);
-
-    pack.mergeNested(result.writer());
-    editor.getLedger().mergeIntoParent();
-    files.addAll(result.files());
-    changedDatasets.putAll(editor.getChangedDatasets());
-    changeSets.add(pending.commit.changeSet);
-    emptyVersions.forEach(this::addVersion);
-    addVersion(next);
-  }
-
-  /**
-   * Ends the pack with the last pending commit, which must exist. Later commits write to the next
-   * pack.
-   */
-  public void closePack() {
-    checkState(nextPack == null, "pack=%s is already closed", pack.getPackId());
-    nextPack = new NextPack(createNextWriter(), pendingCommits.getLast().version + 1);
-  }
-
-  private PackWriter createNextWriter() {
-    return new PackWriter(pack.getPackId().epoch(), pack.getPackId().sequence() + 1);
-  }
-
-  public boolean isClosed() {
-    return nextPack != null;
-  }
-
-  /** Returns whether the pack is closed, and all of its commits have finished. */
-  public boolean isComplete() {
-    return nextPack != null
-        && (pendingCommits.isEmpty() || pendingCommits.getFirst().version >= nextPack.firstVersion);
-  }
-
-  /**
-   * Writes the versions of the failed last commits of a complete pack, which the next pack cannot
-   * have.
-   */
-  public void fillVersions() {
-    checkState(isComplete(), "pack=%s is not complete", pack.getPackId());
-    state
-        .writeEmptyVersions(getSharedWriter(), requireNonNull(nextPack).firstVersion - 1)
-        .forEach(this::addVersion);
-  }
-
-  /**
-   * Returns the editor of the next pack, with the pending commits. The reader must be able to read
-   * {@code sealed}.
-   */
+  /** Returns the editor of the next pack. The reader must be able to read {@code sealed}. */
   public HeadEditor openNext(SealedPack sealed) {
+    PackId id = pack.getPackId();
     HeadEditor next =
-        open(reader, sealed.getPointer(), nextPack == null ? createNextWriter() : nextPack.writer);
-    pendingCommits.forEach(next::addPending);
-    next.mayHaveStaleCommits = mayHaveStaleCommits;
+        open(
+            reader,
+            sealed.getPointer(),
+            new PackWriter(id.epoch(), id.sequence() + 1, pack.getNodeBytes()));
+    next.meanPackCommits = meanPackCommits + PACK_WEIGHT * (newVersions.size() - meanPackCommits);
     return next;
-  }
-
-  /** Returns an editor that starts the same pack again. No commit may be pending or finished. */
-  public HeadEditor openReplacement() {
-    checkState(
-        pendingCommits.isEmpty() && changeSets.isEmpty(), "pack=%s has commits", pack.getPackId());
-    return open(reader, requireNonNull(basePointer), pack.getPackId().epoch());
-  }
-
-  private void addVersion(BatchState next) {
-    state = next;
-    indexVersion();
   }
 
   private void indexVersion() {
@@ -431,10 +290,6 @@ public final class HeadEditor {
 
   /** Finishes the pack. Call it once. */
   public SealedPack seal() {
-    checkState(
-        nextPack == null ? pendingCommits.isEmpty() : nextPack.firstVersion == state.version() + 1,
-        "version=%s is not the last of its pack",
-        state.version());
     NodeWriter writer = getSharedWriter();
     long firstVersion = basePointer == null ? 0 : basePointer.version();
     if (files.isEmpty()) {
@@ -459,20 +314,14 @@ public final class HeadEditor {
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }
-    FeatureSet features =
-        changeSets.stream()
-            .map(ChangeSet::getRequiredFeatures)
-            .reduce(
-                basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures(),
-                FeatureSet::plus)
-            .plus(ALWAYS_REQUIRED_FEATURES);
+    features = features.plus(basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures());
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head), features);
     return new SealedPack(
         pack,
         new PackSummary(pointer, basePointer, publishedVersion),
         changedDatasets,
-        changeSets,
+        changedTables,
         files);
   }
 }

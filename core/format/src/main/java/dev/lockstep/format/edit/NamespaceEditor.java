@@ -1,4 +1,5 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.tree.EncodedTree;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeEvacuator;
@@ -33,24 +34,26 @@ final class NamespaceEditor {
   private final Map<String, NavigableMap<ByteString, Optional<Relation>>> relationEdits =
       new LinkedHashMap<>();
   private final Map<String, Optional<Dataset>> datasetsByKey = new HashMap<>();
-  private @Nullable NodeRef datasets;
+  private final Map<NodeRef, EncodedTree<Relation>> relationTreesByRoot = new HashMap<>();
+  private final Map<String, NodeWriter> writersByDataset = new HashMap<>();
+  private EncodedTree<Dataset> datasets;
 
   NamespaceEditor(PackWriter pack, NodeReader source, @Nullable NodeRef datasets) {
     this.pack = pack;
     this.source = source;
     this.sharedWriter = pack.openScope(PackWriter.SHARED_SCOPE, source);
-    this.datasets = datasets;
+    this.datasets = Dataset.openTree(sharedWriter, datasets);
   }
 
   /** Returns the writer for nodes that the followers of {@code dataset} need. */
   NodeWriter getWriter(String dataset) {
-    return pack.openScope(Identifiers.normalize(dataset), source);
+    return writersByDataset.computeIfAbsent(dataset, _ -> pack.openScope(Identifiers.normalize(dataset), source));
   }
 
   Optional<Dataset> findDataset(String name) {
     return datasetsByKey.computeIfAbsent(
         Identifiers.normalize(name),
-        key -> Dataset.TREE.find(sharedWriter, datasets, Dataset.toKey(key)));
+        key -> datasets.find(Dataset.toKey(key)));
   }
 
   Dataset getDataset(String name) {
@@ -92,7 +95,14 @@ final class NamespaceEditor {
       return edits.get(key);
     }
     return findDataset(datasetName)
-        .flatMap(dataset -> Relation.TREE.find(sharedWriter, dataset.relations(), key));
+        .flatMap(dataset -> getRelationTree(dataset).find(key));
+  }
+
+  private EncodedTree<Relation> getRelationTree(Dataset dataset) {
+    NodeRef root = dataset.relations();
+    return root == null
+        ? Relation.openTree(sharedWriter, null)
+        : relationTreesByRoot.computeIfAbsent(root, _ -> Relation.openTree(sharedWriter, root));
   }
 
   /** Sets the relation called {@code name}, or removes it if {@code relation} is null. */
@@ -112,23 +122,27 @@ final class NamespaceEditor {
     relocator.prefetch(listRelationRoots(all));
     moveRelationTrees(all, relocator::relocate);
     // Relocating the tree while a dataset below it is unfinished would bypass that dataset's scope.
-    if (datasets != null && listRelationRoots(all).stream().noneMatch(relocator::needsRelocation)) {
-      datasets = relocator.relocate(PackWriter.SHARED_SCOPE, datasets);
+    NodeRef root = datasets.getRoot();
+    if (root != null && listRelationRoots(all).stream().noneMatch(relocator::needsRelocation)) {
+      datasets = Dataset.openTree(sharedWriter, relocator.relocate(PackWriter.SHARED_SCOPE, root));
     }
   }
 
   void evacuateNodes(NodeEvacuator evacuator) {
     List<Dataset> all = listDatasets();
     moveRelationTrees(all, (scope, ref) -> evacuator.evacuateSubtree(scope, ref, Set.of()));
-    if (datasets != null) {
+    NodeRef root = datasets.getRoot();
+    if (root != null) {
       datasets =
-          evacuator.evacuateSubtree(
-              PackWriter.SHARED_SCOPE, datasets, Set.copyOf(listRelationRoots(all)));
+          Dataset.openTree(
+              sharedWriter,
+              evacuator.evacuateSubtree(
+                  PackWriter.SHARED_SCOPE, root, Set.copyOf(listRelationRoots(all))));
     }
   }
 
   private List<Dataset> listDatasets() {
-    return Dataset.TREE.listAll(sharedWriter, datasets).stream()
+    return Dataset.TREE.listAll(sharedWriter, datasets.getRoot()).stream()
         .map(item -> getDataset(item.getValue().name()))
         .toList();
   }
@@ -156,7 +170,7 @@ final class NamespaceEditor {
       putDataset(
           new Dataset(
               dataset.name(),
-              Relation.TREE.update(getWriter(datasetKey), dataset.relations(), edits)));
+              getRelationTree(dataset).update(getWriter(datasetKey), edits)));
     }
   }
 
@@ -165,21 +179,9 @@ final class NamespaceEditor {
     List.copyOf(relationEdits.keySet()).forEach(this::writeRelations);
   }
 
-  /** Reads {@code newerDatasets}, by normalized name, instead of the tree's. Call it first. */
-  void overrideDatasets(Map<String, Dataset> newerDatasets) {
-    newerDatasets.forEach((key, dataset) -> datasetsByKey.put(key, Optional.of(dataset)));
-  }
-
-  /**
-   * Moves the edits onto a later dataset tree, which must have the datasets that they started from.
-   */
-  void rebase(@Nullable NodeRef laterDatasets) {
-    datasets = laterDatasets;
-  }
-
   /** Returns the new dataset tree. Call it once, after {@link #writeRelationTrees}. */
   @Nullable NodeRef writeDatasetTree() {
-    return Dataset.TREE.update(sharedWriter, datasets, datasetEdits);
+    return datasets.update(sharedWriter, datasetEdits);
   }
 
   /**

@@ -44,7 +44,7 @@ public final class ProvisionalSnapshots {
     changeSet.changes().stream()
         .filter(change -> !(change instanceof Change.MovePosition))
         .forEach(editor::apply);
-    editor.writeTables();
+    editor.writeTables(/* isBusy= */ false);
     NodeRef datasets = namespace.writeDatasetTree();
     CommitInfo commit =
         new CommitInfo(

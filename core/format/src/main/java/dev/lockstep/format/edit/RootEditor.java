@@ -1,4 +1,7 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.pack.PackId;
+import dev.lockstep.format.table.LazyEntry;
+import dev.lockstep.format.ledger.ReferenceChange;
 
 import dev.lockstep.format.change.BranchChange;
 import dev.lockstep.format.change.Change;
@@ -41,14 +44,14 @@ final class RootEditor {
   // `storedLink` is null for a table that the commit creates or renames.
   private record OpenTable(TableName name, TableEditor editor, @Nullable Relation storedLink) {}
 
-  /** Entries that reference their objects from this commit on. */
-  final List<FileEntry> addedEntries = new ArrayList<>();
+  /** The references of the entries that this commit adds. */
+  final ReferenceChange.Counter addedReferences = new ReferenceChange.Counter();
 
-  /** Entries that no longer reference their objects. */
-  final List<FileEntry> removedEntries = new ArrayList<>();
+  /** Those of the removed entries that the ledger has counted. */
+  final ReferenceChange.Counter removedReferences = new ReferenceChange.Counter();
 
-  /** Like {@link #removedEntries}, for entries that the ledger has never counted. */
-  final List<FileEntry> removedSharedEntries = new ArrayList<>();
+  /** A shared entry was never counted. Its objects only learn that they were needed until now. */
+  final ReferenceChange.Counter removedSharedReferences = new ReferenceChange.Counter();
 
   /** For each new table that shares a file index, the version of that index. */
   final Map<Long, Long> sourceVersionsByTableId = new LinkedHashMap<>();
@@ -113,7 +116,7 @@ final class RootEditor {
       case Change.AlterTable alter -> alterTable(alter);
       case Change.RenameTable(var target, var newName) -> renameTable(target, newName);
       case Change.DropTable(var target) -> {
-        droppedTables.put(target.tableId(), removeTable(target).writeManifest());
+        droppedTables.put(target.tableId(), removeTable(target).writeManifest(/* isBusy= */ false));
         policies.removePolicies(target.name().dataset(), target.tableId());
       }
       case Change.PutView view -> putView(view);
@@ -131,9 +134,12 @@ final class RootEditor {
       case Change.CopyPolicies copy ->
           policies.copyPolicies(copy, open(copy.target()).editor.getSchema());
       case Change.WriteRows(var target, var contents, var keyHashes) ->
-          addedEntries.addAll(
-              markChanged(openCompatible(target))
-                  .addUserEntries(contents, keyHashes, this::getObjectVersion));
+          markChanged(openCompatible(target))
+              .addUserEntries(
+                  contents,
+                  keyHashes,
+                  this::getObjectVersion,
+                  (key, firstVersion) -> addedReferences.addReference(key, firstVersion, 1));
       case Change.EditBranches(BranchChange.PublishBranch publish) ->
           publishedObjectVersions.putAll(publish.objectVersionsByKey());
       case Change.EditBranches _ -> {} // BranchEditor applies it.
@@ -150,9 +156,9 @@ final class RootEditor {
   }
 
   /** Writes the manifests of the changed tables and their relation trees. Call it once. */
-  void writeTables() {
+  void writeTables(boolean isBusy) {
     for (OpenTable table : openTables.values()) {
-      Relation link = new Relation.TableLink(table.name.name(), table.editor.writeManifest());
+      Relation link = new Relation.TableLink(table.name.name(), table.editor.writeManifest(isBusy));
       if (!link.equals(table.storedLink)) {
         namespace.putRelation(table.name, link);
       }
@@ -160,10 +166,14 @@ final class RootEditor {
     namespace.writeRelationTrees();
   }
 
-  private long getObjectVersion(FileLocation file) {
-    return file.isInMetadataPack()
+  private long getObjectVersion(String objectKey) {
+    return objectKey.startsWith(PackId.ROOT)
         ? packVersion
-        : publishedObjectVersions.getOrDefault(file.objectKey(), version);
+        : publishedObjectVersions.getOrDefault(objectKey, version);
+  }
+
+  private void countAddedEntry(FileEntry entry) {
+    addedReferences.addEntry(LazyEntry.of(entry), 1);
   }
 
   private OpenTable open(TableTarget target) {
@@ -315,7 +325,7 @@ final class RootEditor {
       sourceVersionsByTableId.put(editor.getTableId(), index.sourceVersion());
     }
     for (FileEntry entry : restore.entries()) {
-      addedEntries.add(editor.addEquivalent(entry, entry.content()));
+      countAddedEntry(editor.addEquivalent(entry, entry.content()));
     }
   }
 
@@ -324,7 +334,7 @@ final class RootEditor {
     if (!editor.hasSharedEntries()) {
       throw new ChangeRefusedException(target.name(), "has no shared entries");
     }
-    addedEntries.addAll(editor.adoptEntries(ENTRIES_PER_ADOPTION));
+    addedReferences.addEntries(editor.adoptEntries(ENTRIES_PER_ADOPTION), 1);
     if (!editor.hasSharedEntries()) {
       adoptedTableIds.add(editor.getTableId());
     }
@@ -333,17 +343,16 @@ final class RootEditor {
   // Column ids are stable, so a compaction stays valid across schema changes.
   private void compact(Change.Compact compact) {
     TableEditor editor = open(compact.target()).editor;
-    List<FileEntry> removed = editor.removeEntries(compact.removed());
+    List<LazyEntry> removed = editor.removeEntries(compact.removed());
     if (removed.size() != compact.removed().size()) {
       throw new ChangeRefusedException(
           compact.target().name(), "was compacted by another compactor");
     }
-    removed.forEach(
-        entry -> (editor.isShared(entry) ? removedSharedEntries : removedEntries).add(entry));
-    FileEntry first = removed.getFirst();
+    countRemovedEntries(editor, removed);
     if (compact.keepsSequence()) {
+      FileEntry first = removed.getFirst().decode();
       for (EntryContent content : compact.contents()) {
-        addedEntries.add(
+        countAddedEntry(
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
                 : editor.addReplacement(
@@ -352,24 +361,35 @@ final class RootEditor {
       return;
     }
     long sequence = Sequences.getEndOfVersion(compact.snapshotVersion());
-    if (first.isDelete()
-        && removed.size() == 1
+    if (removed.size() == 1
+        && removed.getFirst().decode().isDelete()
         && compact.contents().size() == 1
         && compact.contents().getFirst() instanceof EntryContent.EqualityDelete copy) {
-      addedEntries.add(editor.addMovedDelete(first, copy, sequence));
+      countAddedEntry(editor.addMovedDelete(removed.getFirst().decode(), copy, sequence));
       return;
     }
     long position = compact.getFirstPosition();
     for (EntryContent content : compact.contents()) {
       // A file without a deleted row is kept, and the ledger knows its object by its first version.
+      Optional<FileLocation> location = findLocation(content);
       long objectVersion =
           removed.stream()
-              .filter(entry -> findLocation(entry.content()).equals(findLocation(content)))
-              .mapToLong(FileEntry::objectVersion)
+              .filter(entry -> entry.hasLocation(location))
+              .mapToLong(LazyEntry::objectVersion)
               .findFirst()
               .orElse(version);
-      addedEntries.add(editor.addReplacement(removed, content, sequence, objectVersion, position));
+      countAddedEntry(editor.addReplacement(removed, content, sequence, objectVersion, position));
       position += compact.positionStride();
+    }
+  }
+
+  private void countRemovedEntries(TableEditor editor, List<LazyEntry> removed) {
+    for (LazyEntry entry : removed) {
+      if (editor.isShared(entry)) {
+        removedSharedReferences.addEntry(entry, 0);
+      } else {
+        removedReferences.addEntry(entry, -1);
+      }
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.pack.NodeCache;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
@@ -32,7 +33,7 @@ public final class SealedPack {
   private final PackWriter pack;
   private final PackSummary summary;
   private final Map<String, Optional<Dataset>> changedDatasets;
-  private final List<ChangeSet> changeSets;
+  private final List<TableName> changedTables;
   private final List<EmbeddedFile> files;
   private final Supplier<NodeBatch> nodes;
   private final Supplier<List<DatasetUpdate>> datasetUpdates =
@@ -42,12 +43,12 @@ public final class SealedPack {
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      List<ChangeSet> changeSets,
+      List<TableName> changedTables,
       List<EmbeddedFile> files) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
-    this.changeSets = changeSets;
+    this.changedTables = changedTables;
     this.files = List.copyOf(files);
     this.nodes = Suppliers.memoize(pack::getNodes);
   }
@@ -69,7 +70,7 @@ public final class SealedPack {
     }
     byte[] content = pack.toBytes(pack.getPackId(), summary.toBytes());
     files.forEach(
-        file -> file.content().copyTo(content, Math.toIntExact(file.location().offset())));
+        file -> file.content().copyTo(content, Math.toIntExact(file.description().getOffset())));
     objects.put(pack.getPackId().getObjectKey(), content);
     return objects;
   }
@@ -95,9 +96,9 @@ public final class SealedPack {
     return pack.getPackId();
   }
 
-  /** Returns the nodes of the pack and of its checkpoint, in constant time. */
-  public Map<NodeRef, Node> getNodesByRef() {
-    return pack.getNodesByRef();
+  /** See {@link NodeCache#holdUnpublished}. */
+  public void holdInCache(NodeCache cache) {
+    cache.holdUnpublished(pack);
   }
 
   public NodeBatch getNodes() {
@@ -137,9 +138,6 @@ public final class SealedPack {
   }
 
   private Stream<TableName> streamChangedTables() {
-    return changeSets.stream()
-        .flatMap(changeSet -> changeSet.listTargets().stream())
-        .map(TableTarget::name)
-        .distinct();
+    return changedTables.stream().distinct();
   }
 }

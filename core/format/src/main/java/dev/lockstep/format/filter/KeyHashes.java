@@ -1,4 +1,6 @@
 package dev.lockstep.format.filter;
+import dev.lockstep.format.pack.MessageWriter;
+import dev.lockstep.format.pack.MessageReader;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -46,7 +48,11 @@ public final class KeyHashes {
 
   /** Returns the set of {@code hashes}, or empty if it has more than {@link #MAX_COUNT} members. */
   public static Optional<KeyHashes> of(IntStream hashes) {
-    int[] sortedHashes = hashes.toArray();
+    return takeArray(hashes.toArray());
+  }
+
+  /** Like {@link #of}, and takes ownership of {@code sortedHashes}, which it sorts. */
+  public static Optional<KeyHashes> takeArray(int[] sortedHashes) {
     Arrays.sort(sortedHashes);
     int count = 0;
     for (int hash : sortedHashes) {
@@ -101,14 +107,33 @@ public final class KeyHashes {
   }
 
   public ByteString toBytes() {
-    var proto = TableProtos.KeyHashes.newBuilder();
-    stream().forEach(proto::addHashes);
-    return proto.build().toByteString();
+    return writeFields(new MessageWriter(Integer.BYTES * (sortedHashes.length + 8))).toByteString();
+  }
+
+  public MessageWriter writeFields(MessageWriter message) {
+    if (sortedHashes.length > 0) {
+      int valueStart = message.startDelimited(TableProtos.KeyHashes.HASHES_FIELD_NUMBER);
+      for (int hash : sortedHashes) {
+        message.writeRawFixed32(hash);
+      }
+      message.finishDelimited(valueStart);
+    }
+    return message;
   }
 
   public static KeyHashes fromBytes(ByteString bytes) {
-    var proto = Messages.parse(TableProtos.KeyHashes.parser(), bytes);
-    return of(IntStream.range(0, proto.getHashesCount()).map(proto::getHashes))
+    return parse(MessageReader.copyOf(bytes));
+  }
+
+  public static KeyHashes parse(MessageReader message) {
+    int[] hashes = new int[0];
+    if (message.hasRemaining()
+        && message.readFieldNumber() == TableProtos.KeyHashes.HASHES_FIELD_NUMBER) {
+      MessageReader values = message.readMessage();
+      hashes = new int[(values.getEnd() - values.getPosition()) / Integer.BYTES];
+      Arrays.setAll(hashes, _ -> values.readFixed32());
+    }
+    return takeArray(hashes)
         .orElseThrow(
             () -> new IllegalArgumentException("more than %d key hashes".formatted(MAX_COUNT)));
   }

@@ -19,12 +19,18 @@ public final class CompactRefs {
   private static final int SUBTREE_FLAG = 4;
   private static final int FLAG_BITS = 3;
   private static final int TYPICAL_REF_BYTES = 16;
+  private static final int MIN_REF_BYTES = 7;
   private static final PackId INITIAL_PACK = new PackId(false, 0, 0);
 
   private CompactRefs() {}
 
   public static ByteString encodeRefs(Collection<NodeRef> refs) {
     MessageWriter output = new MessageWriter((refs.size() + 1) * TYPICAL_REF_BYTES);
+    writeRefs(output, refs);
+    return output.toByteString();
+  }
+
+  static void writeRefs(MessageWriter output, Collection<NodeRef> refs) {
     PackId previous = INITIAL_PACK;
     for (NodeRef ref : refs) {
       PackId pack = ref.pack();
@@ -50,35 +56,34 @@ public final class CompactRefs {
       }
       previous = pack;
     }
-    return output.toByteString();
   }
 
   public static List<NodeRef> decodeRefs(ByteString bytes) {
-    ImmutableList.Builder<NodeRef> refs = ImmutableList.builder();
-    CodedInputStream input = bytes.newCodedInput();
-    try {
-      for (PackId previous = INITIAL_PACK; !input.isAtEnd(); ) {
-        NodeRef ref = readRef(input, previous);
-        refs.add(ref);
-        previous = ref.pack();
-      }
-    } catch (IOException e) {
-      throw Messages.createMalformedError(e);
+    return readRefs(MessageReader.copyOf(bytes));
+  }
+
+  static List<NodeRef> readRefs(MessageReader input) {
+    ImmutableList.Builder<NodeRef> refs =
+        ImmutableList.builderWithExpectedSize((input.getEnd() - input.getPosition()) / MIN_REF_BYTES);
+    for (PackId previous = INITIAL_PACK; input.hasRemaining(); ) {
+      NodeRef ref = readRef(input, previous);
+      refs.add(ref);
+      previous = ref.pack();
     }
     return refs.build();
   }
 
-  private static NodeRef readRef(CodedInputStream input, PackId previous) throws IOException {
-    long header = input.readUInt64();
+  private static NodeRef readRef(MessageReader input, PackId previous) {
+    long header = input.readVarint();
     PackId decodedPack =
         new PackId(
             (header & CHECKPOINT_FLAG) != 0,
-            (header & EPOCH_FLAG) != 0 ? input.readUInt64() : previous.epoch(),
+            (header & EPOCH_FLAG) != 0 ? input.readVarint() : previous.epoch(),
             previous.sequence() + CodedInputStream.decodeZigZag64(header >>> FLAG_BITS));
     // The references of one update key a cache, where they can share an object.
     PackId pack = decodedPack.equals(previous) ? previous : decodedPack;
-    int offset = input.readUInt32();
-    int length = input.readUInt32();
+    int offset = (int) input.readVarint();
+    int length = (int) input.readVarint();
     int checksum = input.readFixed32();
     if ((header & SUBTREE_FLAG) == 0) {
       return NodeRef.createLeaf(pack, offset, length, checksum);
@@ -88,8 +93,8 @@ public final class CompactRefs {
         offset,
         length,
         checksum,
-        NodeRef.decodeAge(pack, input.readUInt64()),
-        NodeRef.decodeAge(pack, input.readUInt64()),
-        input.readUInt64());
+        NodeRef.decodeAge(pack, input.readVarint()),
+        NodeRef.decodeAge(pack, input.readVarint()),
+        input.readVarint());
   }
 }

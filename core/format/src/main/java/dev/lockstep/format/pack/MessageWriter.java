@@ -1,4 +1,5 @@
 package dev.lockstep.format.pack;
+import java.nio.charset.StandardCharsets;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -15,6 +16,9 @@ public final class MessageWriter {
   private static final int MAX_VARINT_BYTES = 10;
   private static final int MAX_FIELD_HEADER_BYTES = 2 * MAX_VARINT_BYTES;
   private static final int WIRE_TYPE_BITS = 3;
+
+  /** A value below 128 bytes, or from 16 KiB on, is moved once its length is known. */
+  private static final int RESERVED_LENGTH_BYTES = 2;
 
   private byte[] buffer;
   private int size;
@@ -57,6 +61,66 @@ public final class MessageWriter {
     return this;
   }
 
+  /** Like {@link #writeBytes(int, ByteString)}, for {@code array} from start to end. */
+  public MessageWriter writeBytes(int fieldNumber, byte[] array, int start, int end) {
+    startField(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED, 0);
+    appendVarint(end - start);
+    return writeRawBytes(array, start, end);
+  }
+
+  /** Writes a {@code string} field, unless it is empty. */
+  public MessageWriter writeString(int fieldNumber, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    return bytes.length == 0 ? this : writeBytes(fieldNumber, bytes, 0, bytes.length);
+  }
+
+  /** Starts a field whose value is all that is written until {@link #finishDelimited}. */
+  public int startDelimited(int fieldNumber) {
+    startField(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED, 0);
+    size += RESERVED_LENGTH_BYTES;
+    return size;
+  }
+
+  /** {@code valueStart} is the result of the matching {@link #startDelimited}. */
+  public void finishDelimited(int valueStart) {
+    int length = size - valueStart;
+    int shift = CodedOutputStream.computeUInt32SizeNoTag(length) - RESERVED_LENGTH_BYTES;
+    if (shift != 0) {
+      reserveBytes(shift);
+      System.arraycopy(buffer, valueStart, buffer, valueStart + shift, length);
+    }
+    size = valueStart - RESERVED_LENGTH_BYTES;
+    appendVarint(length);
+    size += length;
+  }
+
+  /** Copies encoded fields: {@code array} from {@code start} to {@code end}. */
+  public MessageWriter writeRawBytes(byte[] array, int start, int end) {
+    reserveBytes(end - start);
+    System.arraycopy(array, start, buffer, size, end - start);
+    size += end - start;
+    return this;
+  }
+
+  /** Starts another message in the same buffer. */
+  public MessageWriter clear() {
+    size = 0;
+    return this;
+  }
+
+  /** Returns the buffer, whose first {@link #getSize} bytes are the message. */
+  byte[] getArray() {
+    return buffer;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
   /** Writes {@code refs} as a packed {@code uint64} field; see {@link NodeRef#encodeAll}. */
   public MessageWriter writeRefs(int fieldNumber, List<NodeRef> refs) {
     if (refs.isEmpty()) {
@@ -83,7 +147,7 @@ public final class MessageWriter {
   }
 
   /** Writes four little-endian bytes without a tag. */
-  MessageWriter writeRawFixed32(int value) {
+  public MessageWriter writeRawFixed32(int value) {
     reserveBytes(Integer.BYTES);
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
       buffer[size++] = (byte) (value >>> shift);

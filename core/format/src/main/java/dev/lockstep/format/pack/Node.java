@@ -1,4 +1,6 @@
 package dev.lockstep.format.pack;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
@@ -18,31 +20,50 @@ public final class Node {
 
   private static final int MAX_HEADER_BYTES = 32;
 
-  /** {@code payload} is a view of the node's bytes. */
-  private record Envelope(List<NodeRef> children, ByteString payload) {}
+  /** The payload is a range of {@link #array}. */
+  private record Envelope(List<NodeRef> children, int payloadStart, int payloadEnd) {}
 
   /** The reference bit of {@link NodeCache}. A lost update only affects the order of eviction. */
   boolean wasRead = true;
 
-  private final ByteString bytes;
-  private volatile @Nullable Envelope envelope;
+  // The bytes, which never change.
+  final byte[] array;
+  final int start;
+  final int length;
+
+  // Racing threads compute equal values, whose fields are final.
+  private @Nullable Envelope envelope;
   private volatile @Nullable Decoded decoded;
 
-  private Node(ByteString bytes, @Nullable Envelope envelope) {
-    this.bytes = bytes;
-    this.envelope = envelope;
+  Node(byte[] array, int start, int length) {
+    this.array = array;
+    this.start = start;
+    this.length = length;
   }
 
   private static Node create(List<NodeRef> children, ByteString payload) {
-    ByteString refs = children.isEmpty() ? ByteString.EMPTY : CompactRefs.encodeRefs(children);
-    MessageWriter message = new MessageWriter(refs.size() + payload.size() + MAX_HEADER_BYTES);
+    int payloadBytes = payload.size();
+    MessageWriter message = new MessageWriter(payloadBytes + (children.size() + 1) * MAX_HEADER_BYTES);
+    writeChildren(message, children);
+    byte[] bytes = message.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload).toByteArray();
+    Node node = new Node(bytes, 0, bytes.length);
+    node.envelope = new Envelope(List.copyOf(children), bytes.length - payloadBytes, bytes.length);
+    return node;
+  }
+
+  /** Writes the node whose payload is {@code payload} from {@code start} to {@code end}. */
+  static void writeEnvelope(
+      MessageWriter message, List<NodeRef> children, byte[] payload, int start, int end) {
+    writeChildren(message, children);
+    message.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload, start, end);
+  }
+
+  private static void writeChildren(MessageWriter message, List<NodeRef> children) {
     if (!children.isEmpty()) {
-      message.writeBytes(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER, refs);
+      int valueStart = message.startDelimited(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER);
+      CompactRefs.writeRefs(message, children);
+      message.finishDelimited(valueStart);
     }
-    ByteString bytes =
-        message.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload).toByteString();
-    return new Node(
-        bytes, new Envelope(List.copyOf(children), bytes.substring(bytes.size() - payload.size())));
   }
 
   static <T> Node encode(NodeCodec<T> codec, T value) {
@@ -56,29 +77,56 @@ public final class Node {
   /** Verifies {@code bytes} against the checksum in {@code ref}. */
   public static Node parse(NodeRef ref, ByteString bytes) {
     Checksums.verify(bytes.asReadOnlyByteBuffer(), ref.checksum(), ref);
-    return new Node(bytes, null);
+    return new Node(bytes.toByteArray(), 0, bytes.size());
+  }
+
+  /** Returns an equal node that keeps no other node's bytes reachable. */
+  Node copyBytes() {
+    return new Node(Arrays.copyOfRange(array, start, start + length), 0, length);
   }
 
   private Envelope getEnvelope() {
     Envelope current = envelope;
     if (current == null) {
-      PackProtos.Node proto = Messages.parseWithoutCopying(PackProtos.Node.parser(), bytes);
-      List<NodeRef> children =
-          proto.getCompactChildren().isEmpty()
-              ? NodeRef.decodeAll(proto.getChildrenList())
-              : CompactRefs.decodeRefs(proto.getCompactChildren());
-      current = new Envelope(children, proto.getPayload());
+      current = parseEnvelope();
       envelope = current;
     }
     return current;
   }
 
+  private Envelope parseEnvelope() {
+    List<NodeRef> children = List.of();
+    int payloadStart = start;
+    int payloadEnd = start;
+    for (var message = new MessageReader(array, start, start + length); message.hasRemaining(); ) {
+      switch (message.readFieldNumber()) {
+        case PackProtos.Node.CHILDREN_FIELD_NUMBER ->
+            children = NodeRef.readAll(message.readMessage());
+        case PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER ->
+            children = CompactRefs.readRefs(message.readMessage());
+        case PackProtos.Node.PAYLOAD_FIELD_NUMBER -> {
+          payloadStart = message.skipDelimited();
+          payloadEnd = message.getPosition();
+        }
+        default -> message.skipValue();
+      }
+    }
+    return new Envelope(children, payloadStart, payloadEnd);
+  }
+
   public ByteString toBytes() {
-    return bytes;
+    return UnsafeByteOperations.unsafeWrap(array, start, length);
   }
 
   public ByteString getPayload() {
-    return getEnvelope().payload;
+    Envelope parsed = getEnvelope();
+    return UnsafeByteOperations.unsafeWrap(
+        array, parsed.payloadStart, parsed.payloadEnd - parsed.payloadStart);
+  }
+
+  public MessageReader openPayload() {
+    Envelope parsed = getEnvelope();
+    return new MessageReader(array, parsed.payloadStart, parsed.payloadEnd);
   }
 
   public List<NodeRef> getChildren() {
@@ -87,17 +135,17 @@ public final class Node {
 
   /** Does not decode the node. References are always its first field. */
   boolean hasChildren() {
-    int fieldNumber = WireFormat.getTagFieldNumber(bytes.byteAt(0));
+    int fieldNumber = WireFormat.getTagFieldNumber(array[start]);
     return fieldNumber == PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER
         || fieldNumber == PackProtos.Node.CHILDREN_FIELD_NUMBER;
   }
 
   /** See {@link NodeCodec#GROUP}. Nearly all other nodes are ruled out without decoding. */
   boolean isGroup() {
-    int size = bytes.size();
+    int end = start + length;
     return hasChildren()
-        && bytes.byteAt(size - 1) == 0
-        && WireFormat.getTagFieldNumber(bytes.byteAt(size - 2))
+        && array[end - 1] == 0
+        && WireFormat.getTagFieldNumber(array[end - 2])
             == PackProtos.Node.PAYLOAD_FIELD_NUMBER
         && getPayload().isEmpty();
   }

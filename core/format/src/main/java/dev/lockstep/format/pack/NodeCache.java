@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * A bounded cache of metadata nodes in front of the object store. References are never reused, so
  * entries need no invalidation. Thread-safe.
  *
- * <p>Nearly every node is superseded within seconds. Those soon move to a {@link NodeRing}, where
- * they cannot evict the long-lived nodes of quiet tables. The nodes that the next commit to a table
+ * <p>New nodes arrive as bytes, in {@link RecentSegments}, and nearly all are superseded there
+ * within seconds. A node gets an object when it is read, or outlives its segment. If it is superseded
+ * after that, it soon moves to a {@link NodeRing}, where it cannot evict the long-lived nodes of quiet
+ * tables. The nodes that the next commit to a table
  * reads are resident: neither grouped entries and the leaves of indexes, which grow with the
  * history and with the backlog of compaction, nor the reads of queries evict them. See
  * journal/sequencer-overload.md.
@@ -30,31 +32,37 @@ public final class NodeCache implements NodeReader {
   /** Seconds of commits, for conflict checks and long queries. */
   private static final int MAX_RING_BYTES = 256 << 20;
 
+  /** Ten seconds of 5,000 commits a second, in which compaction removes nearly all entries. */
+  private static final long MAX_SEGMENT_BYTES = 1 << 30;
+
   /** A pack supersedes nodes before it is published, so readers still need their decoded form. */
   private static final int MAX_DECODED_SUPERSEDED_COUNT = 2048;
 
   private final RangeReader rangeReader;
   private final long maxNodeBytes;
+  private final long maxSegmentBytes;
+  private final RecentSegments segments = new RecentSegments();
   private final NodeClock residentNodes = new NodeClock();
   private final NodeClock otherNodes = new NodeClock();
   private final NodeRing ring;
-  private final Map<PackId, Map<NodeRef, Node>> unpublished = new ConcurrentHashMap<>();
+  private final Map<PackId, PackWriter> unpublished = new ConcurrentHashMap<>();
 
   @VisibleForTesting final BargingLock lock = new BargingLock();
 
-  // Guarded by lock, as are all changes of residentNodes and otherNodes.
+  // Guarded by lock, as are all changes of segments, residentNodes and otherNodes.
   private final Deque<NodeRef> supersededRefs = new ArrayDeque<>();
 
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
     this.maxNodeBytes = maxHeapBytes / 8 * 7;
+    this.maxSegmentBytes = Math.min(maxHeapBytes / 4, MAX_SEGMENT_BYTES);
     this.ring = new NodeRing((int) Math.min(maxHeapBytes / 8, MAX_RING_BYTES));
   }
 
   /** Keeps nodes readable, beyond the reach of eviction, while their pack is not yet stored. */
-  public void holdUnpublished(PackId pack, Map<NodeRef, Node> nodes) {
-    unpublished.put(pack, nodes);
-    unpublished.put(pack.toCheckpoint(), nodes);
+  public void holdUnpublished(PackWriter pack) {
+    unpublished.put(pack.getPackId(), pack);
+    unpublished.put(pack.getCheckpointId(), pack);
   }
 
   /** Ends {@link #holdUnpublished}. Call {@link #add} first if the pack was published. */
@@ -65,8 +73,24 @@ public final class NodeCache implements NodeReader {
 
   public void add(NodeBatch batch) {
     try (var _ = lock.acquireLock()) {
-      batch.nodes().forEach(this::addWrittenNode);
-      batch.superseded().forEach(this::markSuperseded);
+      batch.segments().forEach(segments::addSegment);
+      batch
+          .decodedNodes()
+          .forEach(
+              (ref, node) -> {
+                var _ = segments.addFlags(ref, RecentSegments.PROMOTED);
+                addWrittenNode(ref, node);
+              });
+      for (NodeRef ref : batch.superseded()) {
+        int flags = segments.addFlags(ref, RecentSegments.SUPERSEDED);
+        if (flags == RecentSegments.ABSENT || (flags & RecentSegments.PROMOTED) != 0) {
+          markSuperseded(ref);
+        }
+      }
+      while (segments.getHeapBytes() > maxSegmentBytes) {
+        segments.removeOldest(this::addWrittenNode);
+      }
+      evictNodes();
     }
   }
 
@@ -89,8 +113,13 @@ public final class NodeCache implements NodeReader {
 
   private void putNode(NodeClock target, NodeRef ref, Node node) {
     target.addNode(ref, node);
-    while (residentNodes.getHeapBytes() + otherNodes.getHeapBytes() > maxNodeBytes) {
-      (otherNodes.getHeapBytes() > maxNodeBytes / 4 ? otherNodes : residentNodes).advanceHand();
+    evictNodes();
+  }
+
+  private void evictNodes() {
+    long maxBytes = maxNodeBytes - Math.min(segments.getHeapBytes(), maxSegmentBytes);
+    while (residentNodes.getHeapBytes() + otherNodes.getHeapBytes() > maxBytes) {
+      (otherNodes.getHeapBytes() > maxBytes / 4 ? otherNodes : residentNodes).advanceHand();
     }
   }
 
@@ -105,16 +134,22 @@ public final class NodeCache implements NodeReader {
       NodeRef oldestRef = supersededRefs.remove();
       Node resident = residentNodes.findNode(oldestRef);
       if (resident != null) {
-        ring.addNode(oldestRef, resident);
+        addToRing(oldestRef, resident);
         residentNodes.removeNode(oldestRef);
         return;
       }
       Node other = otherNodes.findNode(oldestRef);
       // A node that was read comes back from the ring, and its copies would overwrite the others.
       if (other != null && !ring.hasNode(oldestRef)) {
-        ring.addNode(oldestRef, other);
+        addToRing(oldestRef, other);
       }
       otherNodes.removeNode(oldestRef);
+    }
+  }
+
+  private void addToRing(NodeRef ref, Node node) {
+    if (segments.addFlags(ref, /* addedFlags= */ 0) == RecentSegments.ABSENT) {
+      ring.addNode(ref, node);
     }
   }
 
@@ -158,6 +193,12 @@ public final class NodeCache implements NodeReader {
       }
 
       @Override
+      public Node peekNode(NodeRef ref) {
+        Node view = findView(ref);
+        return view != null ? view : getCached(ref);
+      }
+
+      @Override
       public boolean mayBlock() {
         return false;
       }
@@ -173,19 +214,55 @@ public final class NodeCache implements NodeReader {
   }
 
   public @Nullable Node findCached(NodeRef ref) {
-    Map<NodeRef, Node> heldNodes = unpublished.get(ref.pack());
-    Node node = heldNodes == null ? null : heldNodes.get(ref);
+    PackWriter heldPack = unpublished.get(ref.pack());
+    Node node = heldPack == null ? null : heldPack.findNode(ref);
     if (node == null) {
       node = findDecoded(ref);
     }
     if (node == null) {
-      return restoreSuperseded(ref);
+      Node view = segments.findNode(ref);
+      return view != null ? promoteNode(ref, view.copyBytes()) : restoreSuperseded(ref);
     }
     // An unconditional write would move the cache line of a root between all cores.
     if (!node.wasRead) {
       node.wasRead = true;
     }
     return node;
+  }
+
+  private Node promoteNode(NodeRef ref, Node node) {
+    lock.runIfFree(
+        () -> {
+          int flags = segments.addFlags(ref, RecentSegments.PROMOTED);
+          if (flags == RecentSegments.ABSENT) {
+            // Its segment has just been removed, and has promoted it if it is still in use.
+            return;
+          }
+          if ((flags & RecentSegments.SUPERSEDED) == 0) {
+            addWrittenNode(ref, node);
+          } else {
+            putNode(otherNodes, ref, node);
+            markSuperseded(ref);
+          }
+        });
+    return node;
+  }
+
+  @Override
+  public Node peekNode(NodeRef ref) {
+    Node view = findView(ref);
+    return view != null ? view : readNode(ref);
+  }
+
+  @Override
+  public Node readNode(NodeRef ref) {
+    Node node = findCached(ref);
+    return node != null ? node : readNodes(List.of(ref)).getFirst();
+  }
+
+  private @Nullable Node findView(NodeRef ref) {
+    PackWriter heldPack = unpublished.get(ref.pack());
+    return heldPack != null ? heldPack.findView(ref) : segments.findNode(ref);
   }
 
   private @Nullable Node restoreSuperseded(NodeRef ref) {

@@ -28,6 +28,14 @@ public interface NodeReader {
     return readNodes(List.of(ref)).getFirst();
   }
 
+  /**
+   * Like {@link #readNode}, for a caller that reads the node once and retains neither it nor its
+   * payload. A cache then creates no lasting object for it.
+   */
+  default Node peekNode(NodeRef ref) {
+    return readNode(ref);
+  }
+
   /** Returns the children of all of {@code refs}, in order. */
   default List<NodeRef> listChildren(List<NodeRef> refs) {
     List<NodeRef> children = new ArrayList<>();

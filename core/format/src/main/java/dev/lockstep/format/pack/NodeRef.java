@@ -1,5 +1,6 @@
 package dev.lockstep.format.pack;
 
+import java.util.function.LongSupplier;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -31,9 +32,11 @@ public record NodeRef(
 
   private static final int NUMBERS_PER_REF = 8;
 
-  static NodeRef create(PackId pack, int offset, ByteString bytes, List<NodeRef> children) {
-    int checksum = Checksums.compute(bytes.asReadOnlyByteBuffer());
-    NodeRef leaf = createLeaf(pack, offset, bytes.size(), checksum);
+  static NodeRef create(PackId pack, int offset, int length, int checksum, List<NodeRef> children) {
+    NodeRef leaf = createLeaf(pack, offset, length, checksum);
+    if (children.isEmpty()) {
+      return leaf;
+    }
     long oldestPack = leaf.oldestPack;
     long oldestCheckpoint = leaf.oldestCheckpoint;
     long checkpointBytes = leaf.checkpointBytes;
@@ -43,7 +46,7 @@ public record NodeRef(
       checkpointBytes += child.checkpointBytes;
     }
     return new NodeRef(
-        pack, offset, bytes.size(), checksum, oldestPack, oldestCheckpoint, checkpointBytes);
+        pack, offset, length, checksum, oldestPack, oldestCheckpoint, checkpointBytes);
   }
 
   static NodeRef createLeaf(PackId pack, int offset, int length, int checksum) {
@@ -60,10 +63,9 @@ public record NodeRef(
 
   /** Returns whether {@link #createLeaf} restores all components. */
   boolean isLikeLeaf() {
-    NodeRef leaf = createLeaf(pack, offset, length, checksum);
-    return oldestPack == leaf.oldestPack
-        && oldestCheckpoint == leaf.oldestCheckpoint
-        && checkpointBytes == leaf.checkpointBytes;
+    return pack.checkpoint()
+        ? oldestPack == NONE && oldestCheckpoint == pack.sequence() && checkpointBytes == length
+        : oldestPack == pack.sequence() && oldestCheckpoint == NONE && checkpointBytes == 0;
   }
 
   /** Flattens references into a packed protobuf field, which halves their size against messages. */
@@ -95,19 +97,36 @@ public record NodeRef(
     ImmutableList.Builder<NodeRef> refs =
         ImmutableList.builderWithExpectedSize(numbers.size() / NUMBERS_PER_REF);
     for (Iterator<Long> input = numbers.iterator(); input.hasNext(); ) {
-      long epochAndKind = input.next();
-      PackId pack = new PackId((epochAndKind & 1) == 1, epochAndKind >>> 1, input.next());
-      refs.add(
-          new NodeRef(
-              pack,
-              input.next().intValue(),
-              input.next().intValue(),
-              input.next().intValue(),
-              decodeAge(pack, input.next()),
-              decodeAge(pack, input.next()),
-              input.next()));
+      refs.add(decodeNumbers(input::next));
     }
     return refs.build();
+  }
+
+  /** Like {@link #decodeAll}, for the value of the packed field. */
+  public static List<NodeRef> readAll(MessageReader numbers) {
+    ImmutableList.Builder<NodeRef> refs = ImmutableList.builder();
+    while (numbers.hasRemaining()) {
+      refs.add(read(numbers));
+    }
+    return refs.build();
+  }
+
+  /** Reads the next reference of a packed field. */
+  public static NodeRef read(MessageReader numbers) {
+    return decodeNumbers(numbers::readVarint);
+  }
+
+  private static NodeRef decodeNumbers(LongSupplier input) {
+    long epochAndKind = input.getAsLong();
+    PackId pack = new PackId((epochAndKind & 1) == 1, epochAndKind >>> 1, input.getAsLong());
+    return new NodeRef(
+        pack,
+        (int) input.getAsLong(),
+        (int) input.getAsLong(),
+        (int) input.getAsLong(),
+        decodeAge(pack, input.getAsLong()),
+        decodeAge(pack, input.getAsLong()),
+        input.getAsLong());
   }
 
   public static @Nullable NodeRef decode(List<Long> numbers) {

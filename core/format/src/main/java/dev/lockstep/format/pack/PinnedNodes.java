@@ -32,6 +32,12 @@ public final class PinnedNodes {
       }
 
       @Override
+      public Node peekNode(NodeRef ref) {
+        Node node = nodes.isEmpty() ? null : nodes.get(ref);
+        return node != null ? node : source.peekNode(ref);
+      }
+
+      @Override
       public boolean mayBlock() {
         return source.mayBlock();
       }

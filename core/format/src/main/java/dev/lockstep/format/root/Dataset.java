@@ -1,4 +1,6 @@
 package dev.lockstep.format.root;
+import dev.lockstep.format.tree.EncodedTree;
+import dev.lockstep.format.pack.NodeReader;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
@@ -41,6 +43,15 @@ public record Dataset(String name, @Nullable NodeRef relations) {
                       proto.getName(), proto.getHasRelations() ? children.next() : null);
                 }
               }));
+
+  public static EncodedTree<Dataset> openTree(NodeReader reader, @Nullable NodeRef root) {
+    return new EncodedTree<>(
+        TREE,
+        (stored, edited) ->
+            stored.relations != null && stored.name.equals(edited.name) ? edited.relations : null,
+        reader,
+        root);
+  }
 
   /** Returns the tree key of a dataset or relation name. */
   public static ByteString toKey(String name) {

@@ -1,4 +1,5 @@
 package dev.lockstep.format.root;
+import dev.lockstep.format.tree.EncodedTree;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
@@ -26,6 +27,19 @@ public sealed interface Relation {
       new Tree<>(TreeType.withoutSummary(32, new RelationCodec()));
 
   String name();
+
+  static EncodedTree<Relation> openTree(NodeReader reader, @Nullable NodeRef root) {
+    return new EncodedTree<>(
+        TREE,
+        (stored, edited) ->
+            stored instanceof TableLink
+                    && edited instanceof TableLink(String name, NodeRef manifest)
+                    && name.equals(stored.name())
+                ? manifest
+                : null,
+        reader,
+        root);
+  }
 
   /** Returns the manifest of a relation that has file entries. */
   default Optional<NodeRef> findManifest() {

@@ -1,4 +1,7 @@
 package dev.lockstep.format.root;
+import dev.lockstep.format.tree.EncodedTree;
+import java.util.HashMap;
+import dev.lockstep.format.table.TableManifest;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -343,6 +346,30 @@ public final class Snapshot {
     }
     reader.readNodes(
         reader.readNodes(manifests).stream().flatMap(node -> node.getChildren().stream()).toList());
+  }
+
+  /**
+   * Returns the highest {@link Table#getBacklog} of those of {@code names} that exist. It decodes
+   * less than {@link #findTable}, and leaves nothing in a cache.
+   */
+  public long findMaxBacklog(List<TableName> names) {
+    EncodedTree<Dataset> datasets = Dataset.openTree(reader, getRootManifest().datasets());
+    Map<String, EncodedTree<Relation>> treesByDataset = new HashMap<>();
+    long maxBacklog = 0;
+    for (TableName name : names) {
+      EncodedTree<Relation> relations =
+          treesByDataset.computeIfAbsent(
+              name.dataset(),
+              dataset ->
+                  Relation.openTree(
+                      reader,
+                      datasets.find(Dataset.toKey(dataset)).map(Dataset::relations).orElse(null)));
+      if (relations.find(Dataset.toKey(name.name())).orElse(null)
+          instanceof Relation.TableLink link) {
+        maxBacklog = Math.max(maxBacklog, TableManifest.peek(reader, link.manifest()).backlog());
+      }
+    }
+    return maxBacklog;
   }
 
   private Table openTable(Dataset dataset, Relation.TableLink link) {

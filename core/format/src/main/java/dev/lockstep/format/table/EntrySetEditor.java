@@ -1,4 +1,5 @@
 package dev.lockstep.format.table;
+import dev.lockstep.format.pack.MessageWriter;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -36,6 +37,14 @@ final class EntrySetEditor {
 
   /** About 66 entries, twice the backlog that starts compaction. Each costs a cold reader a GET. */
   private static final int MAX_GROUP_COUNT = 6;
+
+  /**
+   * About 2,500 entries. A busy table gains hundreds between two compactions, and indexing them
+   * would take most of the serial section.
+   */
+  private static final int MAX_BUSY_GROUP_COUNT = 48;
+
+  private static final int MAX_BUSY_GROUP_SIZE = 256;
 
   /** Applies once the groups are full. Each flush rewrites a path of the index. */
   private static final int MAX_RECENT_ENTRIES = 16;
@@ -76,16 +85,14 @@ final class EntrySetEditor {
     return entries;
   }
 
-  NodeRef addEntry(FileEntry entry) {
-    NodeRef ref = writer.write(TableManifest.ENTRY_CODEC, entry);
+  void addEntry(NodeRef ref) {
     recentEntries.add(ref);
-    return ref;
   }
 
   /** Removes the entries among {@code keys} that exist, and returns them. */
-  List<FileEntry> removeEntries(Collection<FileEntry.Key> keys) {
+  List<LazyEntry> removeEntries(Collection<FileEntry.Key> keys) {
     Set<FileEntry.Key> remainingKeys = new LinkedHashSet<>(keys);
-    List<FileEntry> removed = new ArrayList<>();
+    List<LazyEntry> removed = new ArrayList<>();
     removeRefs(recentEntries, remainingKeys, removed);
     if (!remainingKeys.isEmpty()) {
       removeFromGroups(remainingKeys, removed);
@@ -97,19 +104,24 @@ final class EntrySetEditor {
             .toList();
     TableManifest.FILE_INDEX.prefetch(writer, storedIndex, indexKeys);
     for (ByteString key : indexKeys) {
-      TableManifest.FILE_INDEX.find(writer, storedIndex, key).ifPresent(removed::add);
+      TableManifest.FILE_INDEX.find(writer, storedIndex, key).map(LazyEntry::of).ifPresent(removed::add);
       indexEdits.put(key, Optional.empty());
     }
     return removed;
   }
 
   /** A group that loses an entry is removed, and its other entries become recent again. */
-  private void removeFromGroups(Set<FileEntry.Key> remainingKeys, List<FileEntry> removed) {
-    // One round of requests for all groups.
-    writer.readNodes(writer.listChildren(groups));
+  private void removeFromGroups(Set<FileEntry.Key> remainingKeys, List<LazyEntry> removed) {
+    if (writer.mayBlock()) {
+      // One round of requests for all groups.
+      writer.readNodes(writer.listChildren(groups));
+    }
     List<NodeRef> keptEntries = new ArrayList<>();
     for (NodeRef group : List.copyOf(groups)) {
-      List<NodeRef> members = new ArrayList<>(writer.readNode(group).getChildren());
+      if (remainingKeys.isEmpty()) {
+        break;
+      }
+      List<NodeRef> members = new ArrayList<>(writer.peekNode(group).getChildren());
       if (removeRefs(members, remainingKeys, removed)) {
         groups.remove(group);
         writer.supersede(group);
@@ -123,36 +135,46 @@ final class EntrySetEditor {
    * Returns whether one of {@code refs} was among {@code remainingKeys}, and removes it from both.
    */
   private boolean removeRefs(
-      List<NodeRef> refs, Set<FileEntry.Key> remainingKeys, List<FileEntry> removed) {
-    List<FileEntry> entries = writer.readAll(refs, TableManifest.ENTRY_CODEC);
-    Iterator<NodeRef> cursor = refs.iterator();
-    for (FileEntry entry : entries) {
-      NodeRef ref = cursor.next();
-      if (remainingKeys.remove(entry.getKey())) {
-        cursor.remove();
-        writer.supersede(ref);
-        removed.add(entry);
-      }
+      List<NodeRef> refs, Set<FileEntry.Key> remainingKeys, List<LazyEntry> removed) {
+    int oldSize = refs.size();
+    prefetchEntries(refs);
+    refs.removeIf(
+        ref -> {
+          LazyEntry entry = LazyEntry.parse(writer.peekNode(ref));
+          boolean isRemoved = remainingKeys.remove(entry.key());
+          if (isRemoved) {
+            writer.supersede(ref);
+            removed.add(entry);
+          }
+          return isRemoved;
+        });
+    return refs.size() < oldSize;
+  }
+
+  private void prefetchEntries(List<NodeRef> refs) {
+    if (writer.mayBlock()) {
+      writer.readNodes(refs);
     }
-    return refs.size() < entries.size();
   }
 
   /** Moves excess recent entries, and returns the new index. Call it once. */
-  @Nullable NodeRef writeNodes() {
-    boolean mayAddGroup = groups.size() < MAX_GROUP_COUNT && recentEntries.size() <= MAX_GROUP_SIZE;
+  @Nullable NodeRef writeNodes(boolean isBusy) {
+    boolean mayAddGroup =
+        groups.size() < (isBusy ? MAX_BUSY_GROUP_COUNT : MAX_GROUP_COUNT)
+            && recentEntries.size() <= (isBusy ? MAX_BUSY_GROUP_SIZE : MAX_GROUP_SIZE);
     int groupSize = FIRST_GROUP_SIZE + GROUP_SIZE_INCREMENT * groups.size();
     if (recentEntries.size() < (mayAddGroup ? groupSize : MAX_RECENT_ENTRIES + 1)) {
       return TableManifest.FILE_INDEX.update(writer, storedIndex, indexEdits);
     }
     List<NodeRef> members = new ArrayList<>();
     Map<ByteString, Node> indexedNodes = new HashMap<>();
-    Iterator<Node> nodes = writer.readNodes(recentEntries).iterator();
+    prefetchEntries(recentEntries);
     for (NodeRef ref : recentEntries) {
-      Node node = nodes.next();
-      FileEntry entry = node.decode(TableManifest.ENTRY_CODEC);
-      if (mayAddGroup && isGroupable(ref, entry)) {
+      if (mayAddGroup && isGroupable(ref)) {
         members.add(ref);
       } else {
+        Node node = writer.readNode(ref);
+        FileEntry entry = node.decode(TableManifest.ENTRY_CODEC);
         ByteString key = entry.getKey().toBytes();
         indexEdits.put(key, Optional.of(entry));
         indexedNodes.put(key, node);
@@ -161,7 +183,7 @@ final class EntrySetEditor {
     }
     recentEntries.clear();
     if (members.size() > groupSize / 2) {
-      groups.add(writer.write(NodeCodec.GROUP, members));
+      groups.add(writer.writeEncoded(members, new MessageWriter(0)));
     } else {
       recentEntries.addAll(members);
     }
@@ -169,16 +191,16 @@ final class EntrySetEditor {
   }
 
   /** A file with its own object can stay for good. */
-  private static boolean isGroupable(NodeRef ref, FileEntry entry) {
+  private boolean isGroupable(NodeRef ref) {
     return ref.length() <= MAX_GROUPED_ENTRY_BYTES
-        && entry.content().findFile().map(file -> file.location().isPacked()).orElse(true);
+        && LazyEntry.parse(writer.peekNode(ref)).isPackedOrPredicate();
   }
 
   List<NodeRef> getGroups() {
-    return List.copyOf(groups);
+    return groups;
   }
 
   List<NodeRef> getRecentEntries() {
-    return List.copyOf(recentEntries);
+    return recentEntries;
   }
 }

@@ -34,6 +34,10 @@ public record FileLocation(
 
   /** Returns whether Lockstep only references the object, and so never deletes it. */
   public boolean isImported() {
+    return isImported(objectKey);
+  }
+
+  public static boolean isImported(String objectKey) {
     return objectKey.startsWith("s3://");
   }
 
@@ -44,7 +48,11 @@ public record FileLocation(
 
   /** Returns whether the object is a pack, which may hold other files too. */
   public boolean isPacked() {
-    return !isImported() && objectKey.endsWith(StagingPrefix.PACK_SUFFIX);
+    return isPacked(objectKey);
+  }
+
+  static boolean isPacked(String objectKey) {
+    return !isImported(objectKey) && objectKey.endsWith(StagingPrefix.PACK_SUFFIX);
   }
 
   public boolean isInMetadataPack() {

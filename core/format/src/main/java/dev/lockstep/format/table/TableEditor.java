@@ -1,5 +1,7 @@
 package dev.lockstep.format.table;
+import dev.lockstep.format.pack.MessageWriter;
 
+import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class TableEditor {
   private record Stored(NodeRef ref, TableManifest manifest) {}
 
+  private static final int TYPICAL_ENTRY_BYTES = 400;
+
   private final NodeWriter writer;
   private final long version;
   private final long epochSecond;
@@ -28,6 +32,7 @@ public final class TableEditor {
   private final @Nullable Stored stored;
   private final EntrySetEditor entrySet;
   private final List<NodeRef> addedEntries = new ArrayList<>();
+  private final MessageWriter buffer = new MessageWriter(TYPICAL_ENTRY_BYTES);
   private NodeRef schemaRef;
   private @Nullable KeyHashes keyHashes;
   private boolean hasUnhashedFile;
@@ -71,7 +76,7 @@ public final class TableEditor {
   /** Opens a stored table for the commit that becomes {@code version}. */
   public static TableEditor open(
       NodeWriter writer, long version, long epochSecond, NodeRef manifestRef) {
-    TableManifest manifest = writer.read(manifestRef, TableManifest.CODEC);
+    TableManifest manifest = TableManifest.peek(writer, manifestRef);
     TableEditor editor =
         new TableEditor(
             writer,
@@ -101,35 +106,42 @@ public final class TableEditor {
   /**
    * Adds a user's rows or deletes, ordered after all existing entries.
    *
-   * @param objectVersions returns the version under which the ledger knows the object of a file
+   * @param objectVersions returns the version under which the ledger knows the object with a key
+   * @param references receives the key and that version of each referenced object
    */
-  public List<FileEntry> addUserEntries(
+  public void addUserEntries(
       List<EntryContent> contents,
       @Nullable KeyHashes contentKeyHashes,
-      ToLongFunction<FileLocation> objectVersions) {
-    List<FileEntry> entries = new ArrayList<>();
-    for (EntryContent content : contents) {
-      long id = allocateId();
-      Optional<DataFile> file = content.findFile();
+      ToLongFunction<String> objectVersions,
+      ObjLongConsumer<String> references) {
+    boolean hasFile = false;
+    for (EncodedContent content : EncodedContents.listEncoded(contents)) {
       long objectVersion =
-          file.isPresent() ? objectVersions.applyAsLong(file.get().location()) : version;
-      FileEntry entry = new FileEntry(id, id, id, objectVersion, content, getEntryTime(content));
-      entries.add(entry);
-      addedEntries.add(addEntry(entry));
+          content.hasFile() ? objectVersions.applyAsLong(content.getObjectKey()) : version;
+      boolean hasTime =
+          content.isDelete() || !content.isBacklog() || content.mayHaveClientDescription();
+      LazyEntry.writeUserEntry(
+          buffer.clear(), allocateId(), objectVersion, content, hasTime ? epochSecond : 0);
+      NodeRef ref = writer.writeEncoded(List.of(), buffer);
+      entrySet.addEntry(ref);
+      addedEntries.add(ref);
+      content.visitObjects(objectVersion, references);
+      backlog += content.isBacklog() ? 1 : 0;
+      hasFile |= content.hasFile();
+      modified = true;
     }
-    if (contents.stream().anyMatch(content -> content.findFile().isPresent())) {
+    if (hasFile) {
       keyHashes =
           keyHashes == null || contentKeyHashes == null
               ? contentKeyHashes
               : keyHashes.union(contentKeyHashes).orElse(null);
       hasUnhashedFile |= keyHashes == null;
     }
-    return entries;
   }
 
   /** Adds a compaction output, which takes the place of {@code inputs}. */
   public FileEntry addReplacement(
-      List<FileEntry> inputs,
+      List<LazyEntry> inputs,
       EntryContent content,
       long sequence,
       long objectVersion,
@@ -137,7 +149,7 @@ public final class TableEditor {
     long writeSequence =
         content.isDelete()
             ? sequence
-            : inputs.stream().mapToLong(FileEntry::writeSequence).max().orElseThrow();
+            : inputs.stream().mapToLong(LazyEntry::writeSequence).max().orElseThrow();
     FileEntry entry =
         new FileEntry(
             allocateId(),
@@ -181,8 +193,8 @@ public final class TableEditor {
   /**
    * Returns whether the ledger lacks the references of {@code entry}, which this table has or had.
    */
-  public boolean isShared(FileEntry entry) {
-    return sharedEntries != null && sharedEntries.contains(entry);
+  public boolean isShared(LazyEntry entry) {
+    return sharedEntries != null && sharedEntries.contains(entry.decode());
   }
 
   /** Makes up to {@code limit} shared entries the table's own, and returns them. */
@@ -223,31 +235,37 @@ public final class TableEditor {
     return Sequences.of(version, entryCount++);
   }
 
-  private NodeRef addEntry(FileEntry entry) {
+  private void addEntry(FileEntry entry) {
     backlog += entry.isBacklog() ? 1 : 0;
     modified = true;
-    return entrySet.addEntry(entry);
+    byte[] payload = entry.toProto().toByteArray();
+    entrySet.addEntry(writer.writeEncoded(List.of(), payload, 0, payload.length));
   }
 
   /** Removes the entries among {@code keys} that exist, and returns them. */
-  public List<FileEntry> removeEntries(Collection<FileEntry.Key> keys) {
-    List<FileEntry> removed = entrySet.removeEntries(keys);
-    backlog -= removed.stream().filter(FileEntry::isBacklog).count();
+  public List<LazyEntry> removeEntries(Collection<FileEntry.Key> keys) {
+    List<LazyEntry> removed = entrySet.removeEntries(keys);
+    for (LazyEntry entry : removed) {
+      backlog -= entry.isBacklog() ? 1 : 0;
+    }
     modified = true;
     return removed;
   }
 
-  /** Writes the new manifest, unless nothing changed, and returns its reference. Call it once. */
-  public NodeRef writeManifest() {
+  /**
+   * Writes the new manifest, unless nothing changed, and returns its reference. Call it once.
+   *
+   * @param isBusy whether the sequencer takes hundreds of commits a second
+   */
+  public NodeRef writeManifest(boolean isBusy) {
     if (stored != null && !modified && !schemaChanged) {
       return stored.ref;
     }
-    NodeRef index = entrySet.writeNodes();
+    NodeRef index = entrySet.writeNodes(isBusy);
     if (stored != null) {
       writer.supersede(stored.ref);
     }
-    return writer.write(
-        TableManifest.CODEC,
+    TableManifest manifest =
         new TableManifest(
             tableId,
             schemaRef,
@@ -256,7 +274,8 @@ public final class TableEditor {
             entrySet.getRecentEntries(),
             backlog,
             writeLastChange(),
-            sharedEntries));
+            sharedEntries);
+    return writer.writeEncoded(manifest.getChildren(), manifest.writePayload(buffer.clear()));
   }
 
   private TableManifest.LastChange writeLastChange() {
@@ -265,14 +284,14 @@ public final class TableEditor {
     }
     NodeRef keyHashesRef = null;
     if (keyHashes != null && !hasUnhashedFile) {
-      keyHashesRef = writer.write(TableManifest.KEY_HASHES_CODEC, keyHashes);
+      keyHashesRef = writer.writeEncoded(List.of(), keyHashes.writeFields(buffer.clear()));
       // Only conflict checks of the next few seconds read it.
       writer.supersede(keyHashesRef);
     }
     return new TableManifest.LastChange(
         version,
         schemaChanged,
-        List.copyOf(addedEntries),
+        addedEntries,
         keyHashesRef,
         stored == null ? null : stored.ref,
         stored == null ? 0 : stored.manifest.lastChange().version());

@@ -1,4 +1,7 @@
 package dev.lockstep.format.table;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.Node;
+import dev.lockstep.format.pack.NodeReader;
 
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
@@ -106,59 +109,86 @@ public record TableManifest(
         @Override
         public ByteString encode(TableManifest manifest, List<NodeRef> children) {
           children.addAll(manifest.getChildren());
-          LastChange change = manifest.lastChange;
-          int addedChildCount = manifest.countAddedChildren();
-          MessageWriter message =
-              new MessageWriter(TYPICAL_PAYLOAD_BYTES)
-                  .writeFixed64(TABLE_ID_FIELD_NUMBER, manifest.tableId)
-                  .writeBoolean(HAS_INDEX_FIELD_NUMBER, manifest.index != null)
-                  .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, change.version)
-                  .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, change.schemaChanged)
-                  .writeRefs(
-                      ADDED_ENTRIES_FIELD_NUMBER,
-                      addedChildCount > 0 ? List.of() : change.addedEntries)
-                  .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(change.keyHashes))
-                  .writeRefs(PARENT_FIELD_NUMBER, toList(change.parent))
-                  .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, change.parentVersion)
-                  .writeUnsigned(BACKLOG_FIELD_NUMBER, manifest.backlog)
-                  .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, manifest.groups.size())
-                  .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount);
-          SharedEntries shared = manifest.sharedEntries;
-          return shared == null
-              ? message.toByteString()
-              : message
-                  .writeUnsigned(SHARED_BEFORE_VERSION_FIELD_NUMBER, shared.beforeVersion())
-                  .writeBytes(SHARED_FROM_KEY_FIELD_NUMBER, shared.fromKey())
-                  .toByteString();
+          return manifest.writePayload(new MessageWriter(TYPICAL_PAYLOAD_BYTES)).toByteString();
         }
 
         @Override
         public TableManifest decode(ByteString payload, Iterator<NodeRef> children) {
-          var proto = Messages.parse(TableProtos.TableManifest.parser(), payload);
-          List<NodeRef> refs = ImmutableList.copyOf(children);
-          int groupStart = proto.getHasIndex() ? 2 : 1;
-          int groupEnd = groupStart + proto.getGroupCount();
-          return new TableManifest(
-              proto.getTableId(),
-              refs.getFirst(),
-              proto.getHasIndex() ? refs.get(1) : null,
-              refs.subList(groupStart, groupEnd),
-              refs.subList(groupEnd, refs.size()),
-              proto.getBacklog(),
-              new LastChange(
-                  proto.getContentVersion(),
-                  proto.getSchemaChanged(),
-                  proto.getAddedChildCount() > 0
-                      ? refs.subList(refs.size() - proto.getAddedChildCount(), refs.size())
-                      : NodeRef.decodeAll(proto.getAddedEntriesList()),
-                  NodeRef.decode(proto.getKeyHashesList()),
-                  NodeRef.decode(proto.getParentList()),
-                  proto.getParentContentVersion()),
-              proto.getSharedBeforeVersion() == 0
-                  ? null
-                  : new SharedEntries(proto.getSharedBeforeVersion(), proto.getSharedFromKey()));
+          return parse(MessageReader.copyOf(payload), ImmutableList.copyOf(children));
         }
       };
+
+  /** Reads a manifest that the caller is about to replace, and leaves no object in a cache. */
+  public static TableManifest peek(NodeReader reader, NodeRef ref) {
+    Node node = reader.peekNode(ref);
+    return parse(node.openPayload(), node.getChildren());
+  }
+
+  private static TableManifest parse(MessageReader payload, List<NodeRef> children) {
+    long tableId = 0;
+    boolean hasIndex = false;
+    long version = 0;
+    boolean schemaChanged = false;
+    List<NodeRef> added = List.of();
+    NodeRef keyHashes = null;
+    NodeRef parent = null;
+    long parentVersion = 0;
+    long backlog = 0;
+    int groupCount = 0;
+    long sharedBeforeVersion = 0;
+    ByteString sharedFromKey = ByteString.EMPTY;
+    while (payload.hasRemaining()) {
+      switch (payload.readFieldNumber()) {
+        case TABLE_ID_FIELD_NUMBER -> tableId = payload.readFixed64();
+        case HAS_INDEX_FIELD_NUMBER -> hasIndex = payload.readVarint() != 0;
+        case CONTENT_VERSION_FIELD_NUMBER -> version = payload.readVarint();
+        case SCHEMA_CHANGED_FIELD_NUMBER -> schemaChanged = payload.readVarint() != 0;
+        case ADDED_ENTRIES_FIELD_NUMBER -> added = NodeRef.readAll(payload.readMessage());
+        case KEY_HASHES_FIELD_NUMBER -> keyHashes = NodeRef.read(payload.readMessage());
+        case PARENT_FIELD_NUMBER -> parent = NodeRef.read(payload.readMessage());
+        case PARENT_CONTENT_VERSION_FIELD_NUMBER -> parentVersion = payload.readVarint();
+        case BACKLOG_FIELD_NUMBER -> backlog = payload.readVarint();
+        case GROUP_COUNT_FIELD_NUMBER -> groupCount = (int) payload.readVarint();
+        case ADDED_CHILD_COUNT_FIELD_NUMBER ->
+            added = children.subList(children.size() - (int) payload.readVarint(), children.size());
+        case SHARED_BEFORE_VERSION_FIELD_NUMBER -> sharedBeforeVersion = payload.readVarint();
+        case SHARED_FROM_KEY_FIELD_NUMBER -> sharedFromKey = payload.readBytes();
+        default -> payload.skipValue();
+      }
+    }
+    int groupStart = hasIndex ? 2 : 1;
+    return new TableManifest(
+        tableId,
+        children.getFirst(),
+        hasIndex ? children.get(1) : null,
+        children.subList(groupStart, groupStart + groupCount),
+        children.subList(groupStart + groupCount, children.size()),
+        backlog,
+        new LastChange(version, schemaChanged, added, keyHashes, parent, parentVersion),
+        sharedBeforeVersion == 0 ? null : new SharedEntries(sharedBeforeVersion, sharedFromKey));
+  }
+
+  MessageWriter writePayload(MessageWriter message) {
+    int addedChildCount = countAddedChildren();
+    message
+        .writeFixed64(TABLE_ID_FIELD_NUMBER, tableId)
+        .writeBoolean(HAS_INDEX_FIELD_NUMBER, index != null)
+        .writeUnsigned(CONTENT_VERSION_FIELD_NUMBER, lastChange.version)
+        .writeBoolean(SCHEMA_CHANGED_FIELD_NUMBER, lastChange.schemaChanged)
+        .writeRefs(
+            ADDED_ENTRIES_FIELD_NUMBER, addedChildCount > 0 ? List.of() : lastChange.addedEntries)
+        .writeRefs(KEY_HASHES_FIELD_NUMBER, toList(lastChange.keyHashes))
+        .writeRefs(PARENT_FIELD_NUMBER, toList(lastChange.parent))
+        .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, lastChange.parentVersion)
+        .writeUnsigned(BACKLOG_FIELD_NUMBER, backlog)
+        .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, groups.size())
+        .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount);
+    return sharedEntries == null
+        ? message
+        : message
+            .writeUnsigned(SHARED_BEFORE_VERSION_FIELD_NUMBER, sharedEntries.beforeVersion())
+            .writeBytes(SHARED_FROM_KEY_FIELD_NUMBER, sharedEntries.fromKey());
+  }
 
   private static FileEntry decodeEntry(ByteString bytes) {
     boolean isShared = bytes.size() <= MAX_SHARED_ENTRY_BYTES;

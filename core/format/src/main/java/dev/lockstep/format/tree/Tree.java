@@ -62,6 +62,10 @@ public final class Tree<V, S> {
     return new Tree<>(type, /* hasAscendingKeys= */ true);
   }
 
+  NodeCodec<V> getValueCodec() {
+    return type.valueCodec();
+  }
+
   /** Returns an empty map of edits for {@link #update}. */
   public NavigableMap<ByteString, Optional<V>> createEdits() {
     return new TreeMap<>(KEY_ORDER);

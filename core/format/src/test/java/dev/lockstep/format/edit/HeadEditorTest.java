@@ -54,66 +54,35 @@ class HeadEditorTest {
   }
 
   @Test
-  void keepsTheOtherCommitsOfGroupAfterFailures() {
+  void keepsTheOtherCommitsOfBatchAfterFailures() {
     List<TableTarget> tables =
         IntStream.range(0, 5).mapToObj(index -> warehouse.createTable("d" + index, "t")).toList();
-    List<HeadEditor.KeyedChanges> commits = new ArrayList<>();
-    for (TableTarget table : tables) {
-      // The second write of the commits 1 and 4 is refused.
-      long tableId = commits.size() % 3 == 1 ? 7 : table.tableId();
-      ChangeSet changeSet =
-          ChangeSet.of(
-              warehouse.createWrite(table, 1),
-              warehouse.createWrite(new TableTarget(table.name(), tableId, 1), 2));
-      commits.add(new HeadEditor.KeyedChanges(changeSet, "key"));
-    }
     HeadEditor editor = warehouse.openEditor();
     long baseVersion = editor.getVersion();
 
-    // Three are pending at a time, and their changes are applied in reverse order.
-    List<PendingCommit> pending = new ArrayList<>();
-    commits.subList(0, 3).forEach(commit -> pending.add(startCommit(editor, commit)));
-    pending.reversed().forEach(PendingCommit::applyChanges);
-    for (int index = 0; index < commits.size(); index++) {
-      PendingCommit oldest = pending.get(index);
-      if (index % 3 == 1) {
-        assertThatThrownBy(() -> editor.finishCommit(oldest, Instant.EPOCH))
+    for (int index = 0; index < tables.size(); index++) {
+      TableTarget table = tables.get(index);
+      // The second write of the commits 1 and 4 is refused.
+      boolean isRefused = index % 3 == 1;
+      ChangeSet changeSet =
+          ChangeSet.of(
+              warehouse.createWrite(table, 1),
+              warehouse.createWrite(
+                  new TableTarget(table.name(), isRefused ? 7 : table.tableId(), 1), 2));
+      if (isRefused) {
+        assertThatThrownBy(() -> editor.apply(changeSet, "key", Instant.EPOCH))
             .hasMessageContaining("was replaced");
       } else {
-        assertThat(editor.finishCommit(oldest, Instant.EPOCH)).isEqualTo(baseVersion + 1 + index);
-      }
-      if (pending.size() < commits.size()) {
-        pending.add(startCommit(editor, commits.get(pending.size())));
-        pending.getLast().applyChanges();
+        editor.apply(changeSet, "key", Instant.EPOCH);
       }
     }
     SealedPack pack = warehouse.publish(editor.seal());
 
-    for (int index : List.of(0, 2, 3)) {
-      assertThat(listEntries(tables.get(index)))
-          .hasSize(2)
-          .allMatch(entry -> entry.getAddedVersion() == baseVersion + 1 + index);
-    }
-    for (int index : List.of(1, 4)) {
-      assertThat(listEntries(tables.get(index))).isEmpty();
-    }
-    assertThat(pack.getPointer().version()).isEqualTo(baseVersion + 4);
+    assertThat(tables)
+        .map(table -> listEntries(table).stream().map(entry -> entry.getAddedVersion() - baseVersion).toList())
+        .containsExactly(List.of(1L, 1L), List.of(), List.of(2L, 2L), List.of(3L, 3L), List.of());
+    assertThat(pack.getPointer().version()).isEqualTo(baseVersion + 3);
     assertThat(pack.getChangedDatasets()).containsOnlyKeys("d0", "d2", "d3");
-    NodeReader reader = warehouse.createColdReader();
-    Snapshot emptyVersion =
-        new VersionIndex(reader, Head.read(reader, pack.getPointer()))
-            .findSnapshot(baseVersion + 2)
-            .orElseThrow();
-    assertThat(emptyVersion.getTable(tables.get(0).name()).countFiles()).isEqualTo(2);
-    assertThat(emptyVersion.getTable(tables.get(2).name()).countFiles()).isZero();
-  }
-
-  private PendingCommit startCommit(HeadEditor editor, HeadEditor.KeyedChanges commit) {
-    return editor.startCommit(
-        commit,
-        commit.changeSet().findIndependentDatasets().orElseThrow(),
-        warehouse.createColdReader(),
-        _ -> {});
   }
 
   @Test

@@ -41,9 +41,9 @@ class CompactRefsTest {
       sequence += random.nextLong(1L << 40) >>> random.nextInt(Long.SIZE);
       PackId pack =
           new PackId(random.nextBoolean(), EPOCHS[random.nextInt(EPOCHS.length)], sequence);
-      ByteString content = ByteString.copyFrom(new byte[random.nextInt(1, 1_000)]);
+      int length = random.nextInt(1, 1_000);
       List<NodeRef> children = refs.subList(0, Math.min(refs.size(), random.nextInt(3)));
-      refs.add(NodeRef.create(pack, random.nextInt(Integer.MAX_VALUE), content, children));
+      refs.add(NodeRef.create(pack, random.nextInt(Integer.MAX_VALUE), length, random.nextInt(), children));
       Collections.shuffle(refs, random);
     }
     return refs;

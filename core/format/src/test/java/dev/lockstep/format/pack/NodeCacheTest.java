@@ -1,4 +1,5 @@
 package dev.lockstep.format.pack;
+import dev.lockstep.format.Checksums;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,7 +101,8 @@ class NodeCacheTest {
         NodeRef.create(
             new PackId(index % 2 == 0, index / 2 % 2, index / 8),
             index / 4 % 2,
-            content,
+            content.size(),
+            Checksums.compute(content.toByteArray()),
             List.of());
     refs.add(ref);
     contents.add(content);

@@ -128,10 +128,10 @@ class BusyFollowerTest {
     Thread feed = startBlockedWriter(Thread.ofPlatform(), pack.getNodes());
 
     occupyCarriers();
-    blockingNode.complete(requireNonNull(pack.getNodesByRef().get(ref)));
+    blockingNode.complete(requireNonNull(pack.getNodes().listNodes().get(ref)));
 
     assertThat(feed.join(TIMEOUT)).isTrue();
-    assertThat(pack.getNodesByRef().keySet()).allMatch(added -> cache.findCached(added) != null);
+    assertThat(pack.getNodes().listNodes().keySet()).allMatch(added -> cache.findCached(added) != null);
   }
 
   private Thread startBlockedWriter(Thread.Builder builder, NodeBatch batch)

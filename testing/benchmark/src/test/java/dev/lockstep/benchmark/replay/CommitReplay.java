@@ -15,7 +15,6 @@ import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.DatasetUpdate;
 import dev.lockstep.format.edit.HeadEditor;
 import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
-import dev.lockstep.format.edit.PendingCommit;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeCache;
@@ -234,9 +233,7 @@ public final class CommitReplay {
       NodeCache cache, RootPointer base, List<KeyedChanges> batch) {
     HeadEditor editor = HeadEditor.open(cache, base, 1);
     for (KeyedChanges commit : batch) {
-      PendingCommit pending = editor.startCommit(commit, Set.of(), cache, _ -> {});
-      pending.applyChanges();
-      var _ = editor.finishCommit(pending, Instant.now());
+      var _ = editor.apply(commit, Instant.now(), cache);
     }
     return editor.seal();
   }

@@ -179,7 +179,7 @@ public final class OpenIntent {
 
   /** Starts to delete the intent. Returns false unless it was open and held no refusal. */
   synchronized boolean startDiscard() {
-    return startCommitting();
+    return intent.refusal() == null && startDeciding();
   }
 
   /**
@@ -221,11 +221,6 @@ public final class OpenIntent {
       state = State.DECIDING;
     }
     return wasOpen;
-  }
-
-  /** Like {@link #startDeciding}, but also returns false if the intent holds a refusal. */
-  public synchronized boolean startCommitting() {
-    return intent.refusal() == null && startDeciding();
   }
 
   /** Reverts {@link #startDeciding}, if no batch holds the intent. */

@@ -152,10 +152,6 @@ public final class WriteLog {
       this.change = RecordedChange.createUnversioned(rows, hashes);
     }
 
-    long getTableId() {
-      return tableId;
-    }
-
     /** Returns the change, unless its digest rules out a conflict with {@code probe}. */
     Optional<RecordedChange> findCandidate(Probe probe) {
       return digest.findCandidateAge(probe.digest).isPresent()

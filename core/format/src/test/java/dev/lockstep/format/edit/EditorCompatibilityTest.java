@@ -1,0 +1,241 @@
+package dev.lockstep.format.edit;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.PartialAggregate;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.Filter;
+import java.time.Instant;
+import dev.lockstep.format.change.Change;
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.TestWarehouse;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.pack.NodeReader;
+import java.util.Map;
+import dev.lockstep.format.filter.RowPredicate;
+import java.util.stream.Stream;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.change.ReadSet;
+import java.util.Optional;
+import dev.lockstep.format.ledger.ObjectLedger;
+import java.util.ArrayList;
+import dev.lockstep.format.table.TableChange;
+import java.util.List;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.table.Table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.Locale;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Random commits, which must store what the editor of release 0.6.0 stored. That one decoded every
+ * entry and tree node. The expected hashes are its results for this test.
+ */
+class EditorCompatibilityTest {
+  private static final int PACK_COUNT = 250;
+  private static final int DATASET_COUNT = 20;
+  private static final int TABLE_COUNT = 40;
+
+  private final TestWarehouse warehouse = new TestWarehouse();
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private final List<TableTarget> tables = new ArrayList<>();
+  private Random random;
+  private DataPack dataPack;
+
+  /** From four commits in a pack on, the old editor had fewer groups, so only entries compare. */
+  @ParameterizedTest
+  @CsvSource({"1, 3, 93fca78072c8eb42", "2, 3, 375d2a3c7d44445f", "3, 20, c7bc1701fe0bb7de"})
+  void storesTheEntriesManifestsAndLedgerOfTheDecodingEditor(
+      int seed, int maxPackCommits, String expectedHash) {
+    random = new Random(seed);
+    for (int index = 0; index < TABLE_COUNT + DATASET_COUNT; index++) {
+      tables.add(warehouse.createTable("D" + Math.max(0, index - TABLE_COUNT), "T" + index));
+    }
+    HeadEditor editor = warehouse.openEditor();
+    for (int packIndex = 0; packIndex < PACK_COUNT; packIndex++) {
+      for (int count = random.nextInt(maxPackCommits); count >= 0; count--) {
+        applyRandomCommit(editor);
+      }
+      SealedPack pack = warehouse.publish(editor.seal());
+      editor = editor.openNext(pack);
+      if (packIndex % 10 == 9) {
+        hashWarehouse(/* includesLayout= */ maxPackCommits <= 3);
+      }
+    }
+
+    assertThat(hasher.hash().toString()).startsWith(expectedHash);
+  }
+
+  private void applyRandomCommit(HeadEditor editor) {
+    dataPack = new DataPack(StagingPrefix.generate(random).getDataPackKey());
+    Snapshot latest = editor.getSnapshot(warehouse.createColdReader());
+    List<Change> changes = new ArrayList<>();
+    if (random.nextInt(12) == 0) {
+      createCompaction(latest).ifPresent(changes::add);
+    } else {
+      for (int count = random.nextInt(6); count >= 0; count--) {
+        changes.add(createChange());
+      }
+    }
+    ChangeSet changeSet = ChangeSet.fromBytes(new ChangeSet(changes, ReadSet.EMPTY, "m").toBytes());
+    AttachedPack attached =
+        random.nextBoolean()
+            ? new AttachedPack(
+                dataPack.getObjectKey(), ByteString.copyFrom(dataPack.finish(ByteString.EMPTY)))
+            : null;
+    try {
+      hasher.putLong(
+          editor.apply(
+              new HeadEditor.KeyedChanges(changeSet, "key", attached),
+              Instant.ofEpochSecond(editor.getVersion()),
+              warehouse.createColdReader()));
+    } catch (ChangeRefusedException e) {
+      hasher.putString(e.getMessage(), UTF_8);
+    }
+  }
+
+  /** A few tables get most commits, so that they fill their groups and reach the index. */
+  private TableTarget drawTable() {
+    return tables.get(random.nextInt(3) == 0 ? random.nextInt(tables.size()) : random.nextInt(4));
+  }
+
+  private Change createChange() {
+    TableTarget table = drawTable();
+    String dataset = table.name().dataset();
+    return switch (random.nextInt(40)) {
+      case 0 ->
+          new Change.PutView(new TableName(dataset, "T" + random.nextInt(9) + "v"), "SELECT 1", true);
+      case 1 -> new Change.MovePosition(dataset, "stream" + random.nextLong(), null, 1L);
+      case 2 -> warehouse.createWrite(new TableTarget(table.name(), 7, 1), 1);
+      default ->
+          new Change.WriteRows(
+              new TableTarget(
+                  new TableName(dataset.toLowerCase(Locale.ROOT), table.name().name()),
+                  table.tableId(),
+                  table.schemaId()),
+              Stream.generate(this::createContent).limit(random.nextInt(4)).toList(),
+              random.nextBoolean() ? null : KeyHashes.of(random.ints(3)).orElseThrow());
+    };
+  }
+
+  private EntryContent createContent() {
+    return switch (random.nextInt(4)) {
+      case 0 ->
+          new EntryContent.PredicateDelete(
+              RowPredicate.of(
+                  Filter.equalTo(1, Value.ofLong(random.nextLong())), TestWarehouse.KEYED_SCHEMA));
+      case 1 -> new EntryContent.EqualityDelete(createFile());
+      default -> new EntryContent.Rows(createFile());
+    };
+  }
+
+  private DataFile createFile() {
+    byte[] content = new byte[random.nextInt(1, 300)];
+    random.nextBytes(content);
+    StagingPrefix prefix = StagingPrefix.generate(random);
+    FileLocation location =
+        switch (random.nextInt(20)) {
+          case 0 -> new FileLocation(prefix.generateFileKey(random), 0, 9, 1, null);
+          case 1 -> new FileLocation(prefix.generatePackKey(random), 5, 9, 1, null);
+          case 2 -> new FileLocation("s3://b/" + prefix.attemptId() + ".pack", 0, 9, 1, null);
+          default -> dataPack.addFile(content);
+        };
+    Value value = Value.ofLong(random.nextLong());
+    Bounds bounds = new Bounds(Map.of(1, ColumnBounds.of(value, value, false)));
+    DataFile file =
+        new DataFile(location, 5, 1, List.of(1, 2), List.of(), bounds)
+            .withDecodedBytes(random.nextInt(2) * 80L);
+    return random.nextInt(10) == 0 ? file.withImportIds(List.of(random.nextLong())) : file;
+  }
+
+  private Optional<Change> createCompaction(Snapshot latest) {
+    TableTarget table = drawTable();
+    List<FileEntry> inputs =
+        latest.getTable(table.name()).listEntries(Filter.all()).stream()
+            .filter(_ -> random.nextInt(4) > 0)
+            .limit(random.nextInt(1, 60))
+            .toList();
+    if (inputs.isEmpty()) {
+      return Optional.empty();
+    }
+    DataFile output = createFile();
+    FileLocation partialLocation =
+        new FileLocation(StagingPrefix.generate(random).generatePackKey(random), 0, 9, 1, null);
+    PartialAggregate partial = new PartialAggregate(3, output.withLocation(partialLocation), 0, 0);
+    List<EntryContent> outputs = new ArrayList<>();
+    outputs.add(new EntryContent.Rows(output.withPartials(List.of(partial))));
+    // A file without a deleted row is kept.
+    inputs.getLast().content().findRows().map(EntryContent.Rows::new).ifPresent(outputs::add);
+    return Optional.of(
+        new Change.Compact(
+            table, latest.getVersion(), inputs.stream().map(FileEntry::getKey).toList(), outputs));
+  }
+
+  private void hashWarehouse(boolean includesLayout) {
+    Snapshot snapshot = warehouse.openColdSnapshot();
+    hasher.putString(snapshot.getRootManifest().commit().changedTables().toString(), UTF_8);
+    for (Dataset dataset : snapshot.listDatasets()) {
+      snapshot.listRelations(dataset).forEach(relation -> hasher.putString(relation.name(), UTF_8));
+      Relation.Position.listAll(snapshot.getReader(), dataset)
+          .forEach(position -> hasher.putString(position.name(), UTF_8));
+      snapshot.listTables(dataset).forEach(table -> hashTable(table, includesLayout));
+    }
+    NodeReader reader = snapshot.getReader();
+    new ObjectLedger(reader, Head.read(reader, warehouse.getPointer()).ledger())
+        .listAfter(/* previous= */ null, Integer.MAX_VALUE)
+        .forEach(record -> hasher.putBytes(record.toProto().toByteArray()));
+  }
+
+  private void hashTable(Table table, boolean includesLayout) {
+    hasher.putLong(table.getId()).putLong(table.getBacklog()).putLong(table.getContentVersion());
+    table.listEntries(Filter.all()).forEach(this::hashEntry);
+    long baseVersion = Math.max(0, table.getContentVersion() - 40);
+    for (TableChange change : table.listChangesSince(baseVersion, 100).orElseThrow()) {
+      hasher.putLong(change.version()).putInt(Objects.hashCode(change.keyHashes()));
+      change.entries().forEach(this::hashEntry);
+    }
+    if (includesLayout) {
+      hasher.putInt(table.getManifest().groups().size());
+      table.readUnindexedEntries().forEach(entry -> hasher.putLong(entry.id()));
+    }
+  }
+
+  /** An embedded file counts by its content, because its offset depends on the sizes of nodes. */
+  private void hashEntry(FileEntry entry) {
+    EntryContent content =
+        entry
+            .content()
+            .mapFiles(
+                file -> {
+                  FileLocation location = file.location();
+                  if (!location.isInMetadataPack()) {
+                    return file;
+                  }
+                  hasher.putBytes(
+                      warehouse.objects.get(location.objectKey()),
+                      (int) location.offset(),
+                      (int) location.length());
+                  return file.withLocation(
+                      new FileLocation(location.objectKey(), 0, 1, location.checksum(), null));
+                });
+    hasher.putBytes(entry.withContent(content).toProto().toByteArray());
+  }
+}
