@@ -1,4 +1,5 @@
 package dev.lockstep.commit;
+import dev.lockstep.commit.request.WriterDigester;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
@@ -71,6 +72,7 @@ public final class Committer {
   private final AttemptRenewer renewer;
   private final ObjectStore store;
   private final DataPackUploader uploader;
+  private final WriterDigester digester;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
   private final String principal;
@@ -89,6 +91,7 @@ public final class Committer {
     this.renewer = renewer;
     this.store = store;
     this.uploader = new DataPackUploader(store, scheduler);
+    this.digester = new WriterDigester();
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
     this.principal = ScopedKey.SHARED_PRINCIPAL;
@@ -101,6 +104,7 @@ public final class Committer {
     this.renewer = shared.renewer;
     this.store = shared.store;
     this.uploader = shared.uploader;
+    this.digester = shared.digester;
     this.nodeReader = shared.nodeReader;
     this.scheduler = shared.scheduler;
     this.principal = principal;
@@ -335,6 +339,7 @@ public final class Committer {
               new ValidationLoop(
                   request ->
                       sendAttemptRequest(attempt, completeSubmit(attempt, request), SUBMIT_TIMEOUT),
+ digester,
                   nodeReader,
                   scheduler));
     } catch (RuntimeException e) {

@@ -149,6 +149,17 @@ public final class SyntheticDataset {
     }
   }
 
+  /** Makes the outputs of {@code compaction} inputs of the next one. */
+  public synchronized void recordCompaction(ChangeSet compaction, long version) {
+    latestVersion = Math.max(latestVersion, version);
+    for (Change change : compaction.changes()) {
+      Change.Compact compact = (Change.Compact) change;
+      backlog.put(
+          (int) (compact.target().tableId() % TABLE_COUNT),
+          new FileEntry.Key(compact.getFirstPosition(), Sequences.of(version, 0)));
+    }
+  }
+
   public synchronized Optional<Function<DataPack, ChangeSet>> planCompaction() {
     Map<Integer, List<FileEntry.Key>> inputs = Multimaps.asMap(backlog);
     if (inputs.values().stream().allMatch(keys -> keys.size() < COMPACTION_BACKLOG)) {

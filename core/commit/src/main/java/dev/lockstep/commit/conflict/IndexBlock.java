@@ -1,4 +1,5 @@
 package dev.lockstep.commit.conflict;
+import dev.lockstep.format.pack.MessageWriter;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.proto.CommitProtos.IndexBlockRecord;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * Entries, sorted by table id and version. They stay encoded, so a cached block is a few arrays.
  */
 record IndexBlock(IndexBlockRecord proto) {
+  private static final int TYPICAL_ENTRY_BYTES = 100;
+
   static final NodeCodec<IndexBlock> CODEC =
       NodeCodec.ofLeaf(
           block -> block.proto.toByteString(),
@@ -22,13 +25,12 @@ record IndexBlock(IndexBlockRecord proto) {
 
   static IndexBlock of(List<IndexEntry> sortedEntries) {
     IndexBlockRecord.Builder proto = IndexBlockRecord.newBuilder();
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    MessageWriter content = new MessageWriter(TYPICAL_ENTRY_BYTES * sortedEntries.size());
     for (IndexEntry entry : sortedEntries) {
-      content.writeBytes(entry.toProto().toByteArray());
-      proto.addTableIds(entry.tableId()).addEndOffsets(content.size());
+      entry.writeFields(content);
+      proto.addTableIds(entry.tableId()).addEndOffsets(content.getSize());
     }
-    return new IndexBlock(
-        proto.setEntries(UnsafeByteOperations.unsafeWrap(content.toByteArray())).build());
+    return new IndexBlock(proto.setEntries(content.toByteString()).build());
   }
 
   long getFirstTableId() {

@@ -1,4 +1,5 @@
 package dev.lockstep.commit.conflict;
+import dev.lockstep.format.pack.MessageWriter;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.IndexEntryRecord;
@@ -47,13 +48,13 @@ record IndexEntry(
     return age.isPresent() ? Math.max(baseVersion, lastVersion - age.getAsInt()) : baseVersion;
   }
 
-  IndexEntryRecord toProto() {
-    return IndexEntryRecord.newBuilder()
-        .setLastVersion(lastVersion)
-        .setSpan(Math.toIntExact(lastVersion - firstVersion))
-        .setChangeCount(changeCount)
-        .setDigest(digest)
-        .build();
+  /** Writes an {@code IndexEntryRecord}. */
+  void writeFields(MessageWriter message) {
+    message
+        .writeUnsigned(IndexEntryRecord.LAST_VERSION_FIELD_NUMBER, lastVersion)
+        .writeUnsigned(IndexEntryRecord.SPAN_FIELD_NUMBER, Math.toIntExact(lastVersion - firstVersion))
+        .writeUnsigned(IndexEntryRecord.CHANGE_COUNT_FIELD_NUMBER, changeCount)
+        .writeBytes(IndexEntryRecord.DIGEST_FIELD_NUMBER, digest);
   }
 
   static IndexEntry fromBytes(long tableId, ByteString bytes) {

@@ -20,14 +20,14 @@ public record DataPackUploader(ObjectStore store, Scheduler scheduler) {
   public static final int MAX_ATTACHED_PACK_BYTES = 768 << 10;
 
   /**
-   * Reached at about 400 commits/s, or sooner if the sequencer falls behind. Beyond that, one node
-   * would carry the data of all writers.
+   * Reached at about 150 MB/s, or sooner if the sequencer or its network falls behind. Beyond that,
+   * writers store their own data.
    */
-  private static final int MAX_INTENTS_FOR_ATTACHMENT = 40;
+  private static final int MAX_UNANSWERED_BYTES = 16 << 20;
 
-  /** Returns whether a sequencer with {@code intentCount} open intents offers to store a pack. */
-  public static boolean offersAttachment(int intentCount) {
-    return intentCount <= MAX_INTENTS_FOR_ATTACHMENT;
+  /** Returns whether a sequencer whose unanswered submits have {@code attachedBytes} takes more. */
+  public static boolean offersAttachment(long attachedBytes) {
+    return attachedBytes <= MAX_UNANSWERED_BYTES;
   }
 
   /** On the writer: attaches a small {@code pack} if the sequencer offered that, or uploads it. */

@@ -25,6 +25,9 @@ public record ScreenHints(
   public static final ScreenHints NONE = new ScreenHints(Map.of(), Map.of());
 
   public static ScreenHints fromRequest(SubmitRequest request) {
+    if (request.getWrittenValuesCount() + request.getReadKeysCount() == 0) {
+      return NONE;
+    }
     Map<Integer, ColumnHashes> values = new HashMap<>();
     for (SubmitRequest.WrittenValues written : request.getWrittenValuesList()) {
       values.put(
@@ -41,6 +44,17 @@ public record ScreenHints(
       readKeys.put(keys.getTableId(), KeyHashes.fromBytes(keys.getHashes()));
     }
     return new ScreenHints(Map.of(), readKeys);
+  }
+
+  public long getHeapBytes() {
+    long hashCount = 0;
+    for (ColumnHashes values : valuesByChangeIndex.values()) {
+      hashCount += values.hashes().countHashes();
+    }
+    for (KeyHashes keys : readKeysByTableId.values()) {
+      hashCount += keys.countHashes();
+    }
+    return Integer.BYTES * hashCount;
   }
 
   void addToRequest(SubmitRequest.Builder request) {

@@ -50,14 +50,17 @@ public final class ValidationLoop {
       Math.min(60 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Function<SequencerRequest.Builder, SequencerResponse> sequencer;
+  private final WriterDigester digester;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
 
   public ValidationLoop(
       Function<SequencerRequest.Builder, SequencerResponse> sequencer,
+      WriterDigester digester,
       NodeReader nodeReader,
       Scheduler scheduler) {
     this.sequencer = sequencer;
+    this.digester = digester;
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
   }
@@ -86,6 +89,7 @@ public final class ValidationLoop {
       return discardAttempt(attempt, ErrorCode.LIMIT_EXCEEDED, sizeError.get());
     }
     new ScreenHints(checker.hashWrittenValues(changeSet), Map.of()).addToRequest(submit);
+    digester.addDigests(submit, changeSet);
     if (dataPack instanceof DataPackState.Attached(ByteString files, _)) {
       submit.setDataPack(files);
     } else if (dataPack instanceof DataPackState.Uploading(CompletableFuture<?> upload, _)) {
@@ -127,6 +131,7 @@ public final class ValidationLoop {
     for (int roundCount = 0; ; roundCount++) {
       CommitTimer.enterStage(CommitTimer.Stage.PUBLISH);
       SequencerResponse response = sequencer.apply(SequencerRequest.newBuilder().setSubmit(submit));
+      digester.recordLayouts(response);
       if (!response.hasNeedsValidation()) {
         return response;
       }

@@ -255,7 +255,7 @@ final class BatchBuilder {
   private CompletableFuture<SequencerResponse> recordCommit(
       OpenIntent intent, Proposal.Commit commit, long version) {
     writeLog.addCommit(version, commit.writes());
-    commit.writes().forEach(write -> write.addToIndex(indexWriter));
+    commit.writes().addToIndex(indexWriter);
     rowLocks.recordCommit(intent, version, commit.writtenRows());
     latestPublication = batch.getPublication();
     renewedRefusals.addAll(intent.getEarlierRefusals());

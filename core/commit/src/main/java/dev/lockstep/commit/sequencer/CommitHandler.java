@@ -1,4 +1,9 @@
 package dev.lockstep.commit.sequencer;
+import dev.lockstep.commit.sequencer.screen.Probe;
+import dev.lockstep.commit.sequencer.screen.DigestLayouts;
+import dev.lockstep.commit.sequencer.screen.RequestDigests;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.lockstep.commit.sequencer.screen.LoggedCommit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
@@ -16,7 +21,6 @@ import dev.lockstep.commit.sequencer.screen.ExpectedReruns;
 import dev.lockstep.commit.sequencer.screen.PublishedScreen;
 import dev.lockstep.commit.sequencer.screen.PublishedScreen.Verdict;
 import dev.lockstep.commit.sequencer.screen.Reservations;
-import dev.lockstep.commit.sequencer.screen.WriteDigester;
 import dev.lockstep.commit.sequencer.screen.WriteLog;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
@@ -63,17 +67,16 @@ final class CommitHandler {
   private final WriteThrottle throttle;
   private final FeatureGate featureGate;
   private final PublishedScreen screen;
-  private final IntentTable intents;
   private final SerialSection serialSection;
   private final Publisher publisher;
   private final Reservations reservations;
-  private final WriteDigester digester = new WriteDigester();
+  private final DigestLayouts layouts = new DigestLayouts();
+  private final AtomicLong attachedBytes = new AtomicLong();
   private final ExpectedReruns expectedReruns = new ExpectedReruns();
 
   CommitHandler(
       SequencerContext context,
       TermFence fence,
-      IntentTable intents,
       SerialSection serialSection,
       Publisher publisher,
       Reservations reservations,
@@ -85,7 +88,6 @@ final class CommitHandler {
     this.throttle = context.hooks().throttle();
     this.featureGate = context.hooks().featureGate();
     this.screen = new PublishedScreen(context, fence, writeLog);
-    this.intents = intents;
     this.serialSection = serialSection;
     this.publisher = publisher;
     this.reservations = reservations;
@@ -93,7 +95,7 @@ final class CommitHandler {
 
   /** Returns whether writers should attach small data packs to their requests. */
   boolean acceptsDataPack() {
-    return DataPackUploader.offersAttachment(intents.countIntents());
+    return DataPackUploader.offersAttachment(attachedBytes.get());
   }
 
   /**
@@ -111,9 +113,11 @@ final class CommitHandler {
     return Futures.await(
         response.completeAsync(
             () -> {
+              attachedBytes.addAndGet(request.getDataPack().size());
               try {
                 return processSubmit(intent, request);
               } finally {
+                attachedBytes.addAndGet(-request.getDataPack().size());
                 intent.finishSubmit(request);
               }
             },
@@ -135,9 +139,13 @@ final class CommitHandler {
             ErrorCode.CONFLICT,
             "the sequencer changed after the commit had read an unpublished row");
       }
-      return request.hasConflictMessage()
-          ? submitConflict(intent, changeSet, request, request.getConflictMessage())
-          : screenAndSubmit(intent, changeSet, request);
+      if (request.hasConflictMessage()) {
+        return submitConflict(intent, changeSet, request, request.getConflictMessage());
+      }
+      RequestDigests digests = new RequestDigests(layouts, request);
+      return screenAndSubmit(intent, changeSet, request, digests).toBuilder()
+          .addAllDigestLayouts(digests.listMissedLayouts())
+          .build();
     } catch (LockstepException e) {
       if (e.getCode() == ErrorCode.UNAVAILABLE) {
         throw e;
@@ -152,29 +160,29 @@ final class CommitHandler {
 
   /** Checks the published version first, which needs no wait for a batch. */
   private SequencerResponse screenAndSubmit(
-      OpenIntent intent, ChangeSet changeSet, SubmitRequest request) {
+      OpenIntent intent, ChangeSet changeSet, SubmitRequest request, RequestDigests digests) {
     RootPointer published = publisher.getPublishedPointer();
     FeatureSet newFeatures = changeSet.getRequiredFeatures().minus(published.requiredFeatures());
     if (!newFeatures.isEmpty()) {
       featureGate.checkMembersSupport(newFeatures);
     }
-    List<WriteLog.Probe> probes;
+    List<Probe> probes;
     try {
       probes =
           admitChanges(
-              Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet, request);
+              Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet, request, digests);
     } catch (NodeNotCachedException _) {
       // The lookups would fetch one table at a time.
       Snapshot snapshot = Snapshot.open(nodeCache, published);
       snapshot.prefetchTables(changeSet.listUsedTables());
-      probes = admitChanges(snapshot, changeSet, request);
+      probes = admitChanges(snapshot, changeSet, request, digests);
     }
     return switch (screen.checkReads(
         intent, published, changeSet, probes, getCheckedVersion(request))) {
       case Verdict.Clear(long version) ->
           request.getIsUploading()
               ? Responses.createScreened(version)
-              : submitCommit(intent, changeSet, probes, request, version);
+              : submitCommit(intent, changeSet, probes, digests.describeWrites(Snapshot.open(nodeCache, published), changeSet), request, version);
       case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
       case Verdict.Undecided undecided -> {
         reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
@@ -184,21 +192,22 @@ final class CommitHandler {
   }
 
   /**
-   * Throttles the first request of an attempt, and returns {@link PublishedScreen#createProbes}.
+   * Throttles the first request of an attempt, and returns {@link RequestDigests#createProbes}.
    */
-  private @Nullable List<WriteLog.Probe> admitChanges(
-      Snapshot published, ChangeSet changeSet, SubmitRequest request) {
+  private @Nullable List<Probe> admitChanges(
+      Snapshot published, ChangeSet changeSet, SubmitRequest request, RequestDigests digests) {
     if (!request.hasScreenedVersion()
         && request.getValidatedVersion() == changeSet.readSet().baseVersion()) {
       throttle.checkWrite(published, changeSet);
     }
-    return screen.createProbes(published, changeSet, ScreenHints.ofReads(request)).orElse(null);
+    return digests.createProbes(published, changeSet);
   }
 
   private SequencerResponse submitCommit(
       OpenIntent intent,
       ChangeSet changeSet,
-      @Nullable List<WriteLog.Probe> probes,
+      @Nullable List<Probe> probes,
+      LoggedCommit writes,
       SubmitRequest request,
       long screenedVersion) {
     // The pack is then stored only beside the submitter's uploads.
@@ -211,7 +220,7 @@ final class CommitHandler {
     if (expectedReruns.removeConflict(changeSet)) {
       intent.markUrgent();
     }
-    SequencerResponse response = proposeCommit(intent, changeSet, probes, request, screenedVersion);
+    SequencerResponse response = proposeCommit(intent, changeSet, probes, writes, request, screenedVersion);
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());
@@ -236,7 +245,8 @@ final class CommitHandler {
   private SequencerResponse proposeCommit(
       OpenIntent intent,
       ChangeSet changeSet,
-      @Nullable List<WriteLog.Probe> probes,
+      @Nullable List<Probe> probes,
+      LoggedCommit writes,
       SubmitRequest request,
       long screenedVersion) {
     AttachedPack attachedPack =
@@ -250,12 +260,6 @@ final class CommitHandler {
     boolean readsOldNodes =
         changeSet.isMaintenance()
             && !changeSet.changes().stream().allMatch(Change.Compact.class::isInstance);
-    List<WriteLog.Write> writes =
-        digester.createWrites(
-            Snapshot.open(nodeCache, publisher.getPublishedPointer()),
-            changeSet,
-            probes == null ? List.of() : probes,
-            ScreenHints.fromRequest(request));
     PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.

@@ -1,4 +1,6 @@
 package dev.lockstep.commit.sequencer;
+import dev.lockstep.commit.sequencer.screen.Probe;
+import dev.lockstep.commit.sequencer.screen.LoggedCommit;
 
 import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
@@ -23,8 +25,8 @@ public sealed interface Proposal {
    */
   record Commit(
       ChangeSet changeSet,
-      @Nullable List<WriteLog.Probe> probes,
-      List<WriteLog.Write> writes,
+      @Nullable List<Probe> probes,
+      LoggedCommit writes,
       long validatedVersion,
       long screenedVersion,
       boolean recordsSchemaConflict,

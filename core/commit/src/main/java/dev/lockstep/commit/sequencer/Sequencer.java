@@ -1,4 +1,5 @@
 package dev.lockstep.commit.sequencer;
+import com.google.protobuf.UnsafeByteOperations;
 
 import dev.lockstep.commit.election.Candidate;
 import dev.lockstep.commit.election.ClusterPeers;
@@ -121,7 +122,7 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   @Override
   public byte[] handleRequest(byte[] encodedRequest) {
-    SequencerRequest request = Messages.parse(SequencerRequest.parser(), encodedRequest);
+    SequencerRequest request = Messages.parseWithoutCopying(SequencerRequest.parser(), UnsafeByteOperations.unsafeWrap(encodedRequest));
     if (request.hasSealedPacks()) {
       candidate.recordSequencerProgress();
       warmer.addPacks(request.getSealedPacks());

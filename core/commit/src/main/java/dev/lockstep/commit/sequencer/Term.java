@@ -147,7 +147,7 @@ final class Term {
     SerialSection serial =
         new SerialSection(fence, builder, publisher, reservations, admission, scheduler);
     CommitHandler commitHandler =
-        new CommitHandler(context, fence, intents, serial, publisher, reservations, writeLog);
+        new CommitHandler(context, fence, serial, publisher, reservations, writeLog);
     Term term =
         new Term(
             fence,

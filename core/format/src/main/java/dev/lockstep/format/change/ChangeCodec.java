@@ -1,4 +1,10 @@
 package dev.lockstep.format.change;
+import dev.lockstep.format.FeatureSet;
+import dev.lockstep.format.pack.MessageReader;
+import java.util.ArrayList;
+import dev.lockstep.format.table.EncodedContents;
+import dev.lockstep.format.table.EncodedContent;
+import java.util.List;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
@@ -69,7 +75,7 @@ final class ChangeCodec {
               .setSuccessorSchema(schema.toProto());
       case Change.WriteRows(var target, var contents, var keyHashes) -> {
         var write = proto.getWriteRowsBuilder().setTarget(target.toProto());
-        write.addAllContents(Lists.transform(contents, EntryContent::toProto));
+        contents.forEach(content -> write.addContents(content.toProto().toByteString()));
         if (keyHashes != null) {
           write.setKeyHashes(keyHashes.toBytes());
         }
@@ -111,7 +117,8 @@ final class ChangeCodec {
     return proto.build();
   }
 
-  static Change decode(ChangeProtos.Change proto) {
+  /** {@code features} are those that the change set declares. */
+  static Change decode(ChangeProtos.Change proto, FeatureSet features) {
     return switch (proto.getKindCase()) {
       case CREATE_DATASET -> new Change.CreateDataset(proto.getCreateDataset());
       case DROP_DATASET -> new Change.DropDataset(proto.getDropDataset());
@@ -162,7 +169,7 @@ final class ChangeCodec {
               TableTarget.fromProto(proto.getCopyPolicies().getTarget()),
               proto.getCopyPolicies().getSuccessorId(),
               TableSchema.fromProto(proto.getCopyPolicies().getSuccessorSchema()));
-      case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows());
+      case WRITE_ROWS -> decodeWriteRows(proto.getWriteRows(), features);
       case RESTORE_ENTRIES -> decodeRestore(proto.getRestoreEntries());
       case ADOPT_ENTRIES -> new Change.AdoptEntries(TableTarget.fromProto(proto.getAdoptEntries()));
       case COMPACT -> decodeCompact(proto.getCompact());
@@ -183,10 +190,14 @@ final class ChangeCodec {
     };
   }
 
-  private static Change decodeWriteRows(ChangeProtos.Change.WriteRows proto) {
+  private static Change decodeWriteRows(ChangeProtos.Change.WriteRows proto, FeatureSet features) {
+    List<EncodedContent> contents = new ArrayList<>(proto.getContentsCount());
+    for (int index = 0; index < proto.getContentsCount(); index++) {
+      contents.add(EncodedContent.parse(MessageReader.copyOf(proto.getContents(index))));
+    }
     return new Change.WriteRows(
         TableTarget.fromProto(proto.getTarget()),
-        Lists.transform(proto.getContentsList(), EntryContent::fromProto),
+        new EncodedContents(contents, features),
         proto.hasKeyHashes() ? KeyHashes.fromBytes(proto.getKeyHashes()) : null);
   }
 

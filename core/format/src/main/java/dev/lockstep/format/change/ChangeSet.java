@@ -117,31 +117,32 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
           .setPendingEpoch(pendingBase == null ? 0 : pendingBase.epoch())
           .setPendingVersion(pendingBase == null ? 0 : pendingBase.version())
           .setTarget(read.target().toProto())
-          .addAllPredicates(Lists.transform(read.predicates(), RowPredicate::toProto))
+          .addAllPredicates(Lists.transform(read.predicates(), predicate -> predicate.toProto().toByteString()))
           .setReadsWrittenKeys(read.readsWrittenKeys());
     }
     readSet.definitions().forEach(read -> proto.addDefinitionReads(read.toProto()));
     return proto.build().toByteString();
   }
 
+  /** Contents of writes, and predicates of reads, are decoded and checked on their first use. */
   public static ChangeSet fromBytes(ByteString bytes) {
-    var proto = Messages.parse(ChangeProtos.ChangeSet.parser(), bytes);
+    var proto = Messages.parseWithoutCopying(ChangeProtos.ChangeSet.parser(), bytes);
     // Decoding would silently drop the fields of an unknown feature.
-    new FeatureSet(proto.getRequiredFeatures())
-        .checkSupported("the commit", ErrorCode.INVALID_REQUEST);
+    FeatureSet features = new FeatureSet(proto.getRequiredFeatures());
+    features.checkSupported("the commit", ErrorCode.INVALID_REQUEST);
     List<TableRead> reads =
         Lists.transform(
             proto.getReadsList(),
             read ->
                 new TableRead(
                     TableTarget.fromProto(read.getTarget()),
-                    Lists.transform(read.getPredicatesList(), RowPredicate::fromProto),
+                    new EncodedPredicates(read.getPredicatesList()),
                     read.getReadsWrittenKeys(),
                     read.getPendingVersion() == 0
                         ? null
                         : new PendingVersion(read.getPendingEpoch(), read.getPendingVersion())));
     return new ChangeSet(
-        Lists.transform(proto.getChangesList(), ChangeCodec::decode),
+        Lists.transform(proto.getChangesList(), change -> ChangeCodec.decode(change, features)),
         new ReadSet(
             proto.getBaseVersion(),
             reads,

@@ -1,5 +1,8 @@
 package dev.lockstep.format.change;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.MessageWriter;
 
+import java.util.function.IntConsumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.filter.KeyHashes;
@@ -108,28 +111,54 @@ final class HashAges {
         : new HashAges(hashes.flip(), ages.flip(), (int) unhashedAge);
   }
 
-  Optional<ChangeProtos.HashAges> toProto() {
-    return unhashedAge == 0
-        ? Optional.empty()
-        : Optional.of(
-            ChangeProtos.HashAges.newBuilder()
-                .setHashes(encodeIntegers(sortedHashes))
-                .setAges(encodeIntegers(ages))
-                .setUnhashedAge(unhashedAge == NEVER ? 0 : unhashedAge)
-                .build());
+  /** Returns whether {@code visitor} has received the hashes of every write. */
+  boolean visitHashes(IntConsumer visitor) {
+    for (int index = 0; index < sortedHashes.limit(); index++) {
+      visitor.accept(sortedHashes.get(index));
+    }
+    return unhashedAge == NEVER;
   }
 
-  /** Copies nothing, so a lookup in stored hashes takes logarithmic time. */
-  static HashAges fromProto(ChangeProtos.HashAges proto) {
-    return new HashAges(
-        proto.getHashes().asReadOnlyByteBuffer().asIntBuffer(),
-        proto.getAges().asReadOnlyByteBuffer().asIntBuffer(),
-        proto.getUnhashedAge() == 0 ? NEVER : proto.getUnhashedAge());
+  /** Writes nothing for {@link #UNKNOWN}. */
+  void writeField(MessageWriter message, int fieldNumber) {
+    if (unhashedAge != 0) {
+      int valueStart = message.startDelimited(fieldNumber);
+      writeIntegers(message, ChangeProtos.HashAges.HASHES_FIELD_NUMBER, sortedHashes);
+      writeIntegers(message, ChangeProtos.HashAges.AGES_FIELD_NUMBER, ages);
+      message.writeUnsigned(
+          ChangeProtos.HashAges.UNHASHED_AGE_FIELD_NUMBER, unhashedAge == NEVER ? 0 : unhashedAge);
+      message.finishDelimited(valueStart);
+    }
   }
 
-  private static ByteString encodeIntegers(IntBuffer integers) {
-    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * integers.limit());
-    bytes.asIntBuffer().put(integers.duplicate());
-    return UnsafeByteOperations.unsafeWrap(bytes);
+  private static void writeIntegers(MessageWriter message, int fieldNumber, IntBuffer integers) {
+    if (integers.limit() > 0) {
+      int valueStart = message.startDelimited(fieldNumber);
+      for (int index = 0; index < integers.limit(); index++) {
+        message.writeRawFixed32(Integer.reverseBytes(integers.get(index)));
+      }
+      message.finishDelimited(valueStart);
+    }
+  }
+
+  /** The result is a view of the array of {@code message}. */
+  static HashAges parse(MessageReader message) {
+    IntBuffer hashes = NO_INTEGERS;
+    IntBuffer ages = NO_INTEGERS;
+    int unhashedAge = 0;
+    while (message.hasRemaining()) {
+      switch (message.readFieldNumber()) {
+        case ChangeProtos.HashAges.HASHES_FIELD_NUMBER -> hashes = readIntegers(message);
+        case ChangeProtos.HashAges.AGES_FIELD_NUMBER -> ages = readIntegers(message);
+        case ChangeProtos.HashAges.UNHASHED_AGE_FIELD_NUMBER -> unhashedAge = (int) message.readVarint();
+        default -> message.skipValue();
+      }
+    }
+    return new HashAges(hashes, ages, unhashedAge == 0 ? NEVER : unhashedAge);
+  }
+
+  private static IntBuffer readIntegers(MessageReader message) {
+    int start = message.skipDelimited();
+    return ByteBuffer.wrap(message.getArray(), start, message.getPosition() - start).asIntBuffer();
   }
 }

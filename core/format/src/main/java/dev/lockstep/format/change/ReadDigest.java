@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadDigest {
   private record AllowedValues(int columnId, @Nullable KeyHashes hashes) {}
 
+  private static final int MAX_LOOKUP_HASHES = 256;
+
   private final long tableId;
   private final Filter rows;
 
@@ -77,6 +79,15 @@ public final class ReadDigest {
   /** Returns whether the read covers a finite set of values of {@code columnId}. */
   public boolean hasValueSet(int columnId) {
     return getValueHashes(columnId) != null;
+  }
+
+  /** Omits a set so large that a scan of the table's writes is cheaper than its lookup. */
+  public ReadHashes getHashes(int columnId) {
+    return new ReadHashes(columnId, keepIfSmall(getValueHashes(columnId)), keepIfSmall(keyHashes));
+  }
+
+  private static @Nullable KeyHashes keepIfSmall(@Nullable KeyHashes hashes) {
+    return hashes == null || hashes.countHashes() > MAX_LOOKUP_HASHES ? null : hashes;
   }
 
   @Nullable KeyHashes getKeyHashes() {

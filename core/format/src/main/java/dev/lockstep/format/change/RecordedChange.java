@@ -18,54 +18,28 @@ public final class RecordedChange {
   private static final int HEAP_BYTES_PER_ENTRY = 1000;
   private static final int HEAP_BYTES_PER_COLUMN = 50;
 
-  /** Decoding a larger change would delay the check that first needs it. */
-  private static final int MAX_ENCODED_HEAP_BYTES = 16 << 10;
-
-  private final long version;
   private final long termCount;
   private final long heapBytes;
   private final WriteHashes hashes;
 
-  // At least one of these is not null.
-  private final byte @Nullable [] encodedRows;
-  private volatile @Nullable TableChange change;
+  private final TableChange change;
 
-  private RecordedChange(
-      long version,
-      long termCount,
-      long heapBytes,
-      WriteHashes hashes,
-      byte @Nullable [] encodedRows,
-      @Nullable TableChange change) {
-    this.version = version;
+  private RecordedChange(TableChange change, long termCount, long heapBytes, WriteHashes hashes) {
+    this.change = change;
     this.termCount = termCount;
     this.heapBytes = heapBytes;
     this.hashes = hashes;
-    this.encodedRows = encodedRows;
-    this.change = change;
   }
 
-  /**
-   * Records {@code rows} at version 0. Few such changes are ever read, so a small one stays encoded
-   * until then, as one object for the collector instead of dozens. See journal/heap-growth.md.
-   */
+  /** Records {@code rows} at version 0. Conflict checks use only the content of an entry. */
   public static RecordedChange createUnversioned(Change.WriteRows rows, WriteHashes hashes) {
-    RecordedChange decoded = create(toTableChange(0, rows), hashes);
-    if (decoded.heapBytes > MAX_ENCODED_HEAP_BYTES) {
-      return decoded;
-    }
-    byte[] encodedRows = ChangeCodec.encode(rows).toByteArray();
-    return new RecordedChange(
-        0, decoded.termCount, decoded.heapBytes + encodedRows.length, hashes, encodedRows, null);
-  }
-
-  /** Conflict checks use only the content of an entry. */
-  private static TableChange toTableChange(long version, Change.WriteRows rows) {
-    return new TableChange(
-        version,
-        /* schemaChanged= */ false,
-        Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
-        rows.keyHashes());
+    return create(
+        new TableChange(
+            /* version= */ 0,
+            /* schemaChanged= */ false,
+            Lists.transform(rows.contents(), content -> new FileEntry(0, 0, 0, 0, content)),
+            rows.keyHashes()),
+        hashes);
   }
 
   public static RecordedChange create(TableChange change) {
@@ -95,31 +69,19 @@ public final class RecordedChange {
         }
       }
     }
-    return new RecordedChange(change.version(), termCount, heapBytes, writeHashes, null, change);
+    return new RecordedChange(change, termCount, heapBytes, writeHashes);
   }
 
   public RecordedChange withVersion(long newVersion) {
-    TableChange decoded = change;
     return new RecordedChange(
-        newVersion,
+        new TableChange(newVersion, change.schemaChanged(), change.entries(), change.keyHashes()),
         termCount,
         heapBytes,
-        hashes,
-        encodedRows,
-        decoded == null
-            ? null
-            : new TableChange(
-                newVersion, decoded.schemaChanged(), decoded.entries(), decoded.keyHashes()));
+        hashes);
   }
 
   public TableChange getChange() {
-    TableChange decoded = change;
-    if (decoded == null) {
-      var proto = Messages.parse(ChangeProtos.Change.parser(), requireNonNull(encodedRows));
-      decoded = toTableChange(version, (Change.WriteRows) ChangeCodec.decode(proto));
-      change = decoded;
-    }
-    return decoded;
+    return change;
   }
 
   public WriteHashes getHashes() {
@@ -127,7 +89,7 @@ public final class RecordedChange {
   }
 
   public long getVersion() {
-    return version;
+    return change.version();
   }
 
   /** Returns the number of files and filter terms with which a read is compared. */

@@ -22,7 +22,7 @@ public record TableRead(
     boolean readsWrittenKeys,
     @Nullable PendingVersion pendingBase) {
   public TableRead {
-    predicates = List.copyOf(predicates);
+    predicates = predicates instanceof EncodedPredicates ? predicates : List.copyOf(predicates);
   }
 
   /** Creates a read at the base version. */

@@ -1,5 +1,8 @@
 package dev.lockstep.format.change;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.MessageWriter;
 
+import java.util.function.IntConsumer;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  */
 public final class WriteDigest {
+  private static final int TYPICAL_BYTES = 160;
+
   private final HashAges keys;
   private final int columnId;
   private final HashAges values;
@@ -104,19 +109,45 @@ public final class WriteDigest {
         : OptionalInt.empty();
   }
 
+  public int getColumnId() {
+    return columnId;
+  }
+
+  /** Returns false if some of the keys are unknown. */
+  public boolean visitKeyHashes(IntConsumer visitor) {
+    return keys.visitHashes(visitor);
+  }
+
+  /** Returns false if some of the values of {@link #getColumnId} are unknown. */
+  public boolean visitValueHashes(IntConsumer visitor) {
+    return values.visitHashes(visitor);
+  }
+
   public ByteString toBytes() {
-    var proto = ChangeProtos.WriteDigest.newBuilder().setColumnId(columnId).addAllBounds(ranges);
-    keys.toProto().ifPresent(proto::setKeys);
-    values.toProto().ifPresent(proto::setValues);
-    return proto.build().toByteString();
+    MessageWriter message = new MessageWriter(TYPICAL_BYTES);
+    keys.writeField(message, ChangeProtos.WriteDigest.KEYS_FIELD_NUMBER);
+    message.writeUnsigned(ChangeProtos.WriteDigest.COLUMN_ID_FIELD_NUMBER, columnId);
+    values.writeField(message, ChangeProtos.WriteDigest.VALUES_FIELD_NUMBER);
+    for (ByteString range : ranges) {
+      message.writeBytes(ChangeProtos.WriteDigest.BOUNDS_FIELD_NUMBER, range);
+    }
+    return message.toByteString();
   }
 
   public static WriteDigest fromBytes(ByteString bytes) {
-    var proto = Messages.parseWithoutCopying(ChangeProtos.WriteDigest.parser(), bytes);
-    return new WriteDigest(
-        proto.hasKeys() ? HashAges.fromProto(proto.getKeys()) : HashAges.UNKNOWN,
-        proto.getColumnId(),
-        proto.hasValues() ? HashAges.fromProto(proto.getValues()) : HashAges.UNKNOWN,
-        proto.getBoundsList());
+    HashAges keys = HashAges.UNKNOWN;
+    HashAges values = HashAges.UNKNOWN;
+    int columnId = 0;
+    List<ByteString> ranges = new ArrayList<>(3);
+    for (MessageReader message = MessageReader.copyOf(bytes); message.hasRemaining(); ) {
+      switch (message.readFieldNumber()) {
+        case ChangeProtos.WriteDigest.KEYS_FIELD_NUMBER -> keys = HashAges.parse(message.readMessage());
+        case ChangeProtos.WriteDigest.COLUMN_ID_FIELD_NUMBER -> columnId = (int) message.readVarint();
+        case ChangeProtos.WriteDigest.VALUES_FIELD_NUMBER -> values = HashAges.parse(message.readMessage());
+        case ChangeProtos.WriteDigest.BOUNDS_FIELD_NUMBER -> ranges.add(message.readBytes());
+        default -> message.skipValue();
+      }
+    }
+    return new WriteDigest(keys, columnId, values, ranges);
   }
 }

@@ -51,18 +51,24 @@ public final class KeyHashes {
     return takeArray(hashes.toArray());
   }
 
-  /** Like {@link #of}, and takes ownership of {@code sortedHashes}, which it sorts. */
-  public static Optional<KeyHashes> takeArray(int[] sortedHashes) {
-    Arrays.sort(sortedHashes);
+  /** Like {@link #of}, and takes ownership of {@code hashes}. */
+  public static Optional<KeyHashes> takeArray(int[] hashes) {
+    int[] sortedHashes = sortDistinct(hashes);
+    return sortedHashes.length > MAX_COUNT
+        ? Optional.empty()
+        : Optional.of(new KeyHashes(sortedHashes));
+  }
+
+  /** Returns the distinct elements of {@code hashes}, which it overwrites, in ascending order. */
+  public static int[] sortDistinct(int[] hashes) {
+    Arrays.sort(hashes);
     int count = 0;
-    for (int hash : sortedHashes) {
-      if (count == 0 || sortedHashes[count - 1] != hash) {
-        sortedHashes[count++] = hash;
+    for (int hash : hashes) {
+      if (count == 0 || hashes[count - 1] != hash) {
+        hashes[count++] = hash;
       }
     }
-    return count > MAX_COUNT
-        ? Optional.empty()
-        : Optional.of(new KeyHashes(Arrays.copyOf(sortedHashes, count)));
+    return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
   }
 
   public Optional<KeyHashes> union(KeyHashes other) {

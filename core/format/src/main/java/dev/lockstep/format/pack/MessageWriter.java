@@ -113,7 +113,7 @@ public final class MessageWriter {
     return buffer;
   }
 
-  int getSize() {
+  public int getSize() {
     return size;
   }
 

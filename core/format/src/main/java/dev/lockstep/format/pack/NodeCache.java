@@ -55,7 +55,7 @@ public final class NodeCache implements NodeReader {
   public NodeCache(RangeReader rangeReader, long maxHeapBytes) {
     this.rangeReader = rangeReader;
     this.maxNodeBytes = maxHeapBytes / 8 * 7;
-    this.maxSegmentBytes = Math.min(maxHeapBytes / 4, MAX_SEGMENT_BYTES);
+    this.maxSegmentBytes = Math.min(maxHeapBytes / 8, MAX_SEGMENT_BYTES);
     this.ring = new NodeRing((int) Math.min(maxHeapBytes / 8, MAX_RING_BYTES));
   }
 
@@ -117,9 +117,10 @@ public final class NodeCache implements NodeReader {
   }
 
   private void evictNodes() {
-    long maxBytes = maxNodeBytes - Math.min(segments.getHeapBytes(), maxSegmentBytes);
-    while (residentNodes.getHeapBytes() + otherNodes.getHeapBytes() > maxBytes) {
-      (otherNodes.getHeapBytes() > maxBytes / 4 ? otherNodes : residentNodes).advanceHand();
+    long segmentBytes = Math.min(segments.getHeapBytes(), maxSegmentBytes);
+    while (residentNodes.getHeapBytes() + otherNodes.getHeapBytes() + segmentBytes > maxNodeBytes) {
+      boolean evictsOther = otherNodes.getHeapBytes() + segmentBytes > maxNodeBytes / 4;
+      (evictsOther ? otherNodes : residentNodes).advanceHand();
     }
   }
 

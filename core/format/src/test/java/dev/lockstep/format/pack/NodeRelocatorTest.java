@@ -15,7 +15,7 @@ class NodeRelocatorTest {
     NodeCodec<ByteString> codec = NodeCodec.ofLeaf(bytes -> bytes, bytes -> bytes);
     NodeRef ref = oldPack.openScope("", cache).write(codec, ByteString.copyFromUtf8("leaf"));
     cache.add(oldPack.getNodes());
-    Node node = requireNonNull(oldPack.getNodes().listNodes().get(ref));
+    Node node = requireNonNull(cache.findCached(ref));
     node.wasRead = false;
 
     prefetchNode(new PinnedNodes().createReader(cache.getCachedOnlyReader()), ref);

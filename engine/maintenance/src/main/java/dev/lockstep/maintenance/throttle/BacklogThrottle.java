@@ -1,4 +1,8 @@
 package dev.lockstep.maintenance.throttle;
+import com.google.common.collect.Lists;
+import java.util.function.Predicate;
+import dev.lockstep.format.table.EncodedContents;
+import dev.lockstep.format.table.EncodedContent;
 
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
@@ -31,10 +35,20 @@ public final class BacklogThrottle implements WriteThrottle {
   /** About 750,000 integers. Every node that scans or compacts the table holds them in memory. */
   public static final long MAX_PREDICATE_BYTES = 16 << 20;
 
+  /** Far below the size of a predicate that {@link RowPredicate#isLarge}. */
+  private static final int MAX_SMALL_CONTENT_BYTES = 1 << 10;
+
   static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
 
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
+    List<Change.WriteRows> writes = changeSet.listWrites();
+    if (!hasContent(writes, content -> content.getEncodedBytes() > MAX_SMALL_CONTENT_BYTES)
+        && (writes.isEmpty()
+            || snapshot.findMaxBacklog(Lists.transform(writes, write -> write.target().name()))
+                <= MAX_BACKLOG)) {
+      return;
+    }
     for (Change.WriteRows write : listThrottledWrites(changeSet)) {
       findTable(snapshot, write.target()).ifPresent(table -> checkBacklog(table, write));
     }
@@ -47,6 +61,18 @@ public final class BacklogThrottle implements WriteThrottle {
   public static long computeWeightedBacklog(Table table) {
     return Math.max(
         table.getBacklog(), table.estimatePredicateBytes() * MAX_BACKLOG / MAX_PREDICATE_BYTES);
+  }
+
+  /** Decodes no content, so that an ordinary commit passes the throttles cheaply. */
+  static boolean hasContent(List<Change.WriteRows> writes, Predicate<EncodedContent> condition) {
+    for (Change.WriteRows write : writes) {
+      for (EncodedContent content : EncodedContents.listEncoded(write.contents())) {
+        if (condition.test(content)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the writes that neither truncate their table nor follow its truncation. */

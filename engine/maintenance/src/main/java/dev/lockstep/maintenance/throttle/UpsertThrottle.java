@@ -48,6 +48,10 @@ public final class UpsertThrottle implements WriteThrottle {
 
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
+    if (!BacklogThrottle.hasContent(
+        changeSet.listWrites(), content -> content.getFileBytes() >= MIN_WRITE_BYTES)) {
+      return;
+    }
     Map<TableTarget, Long> bytesByTarget = new HashMap<>();
     for (Change.WriteRows write : BacklogThrottle.listThrottledWrites(changeSet)) {
       for (EntryContent content : write.contents()) {

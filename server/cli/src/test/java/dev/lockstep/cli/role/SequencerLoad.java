@@ -172,15 +172,17 @@ final class SequencerLoad {
   private void runCompactions(SyntheticDataset dataset) {
     while (true) {
       SCHEDULER.sleep(Duration.ofMillis(500));
-      dataset
-          .planCompaction()
-          .ifPresent(
-              compaction -> {
-                while (commitChanges(compaction).isEmpty()) {
-                  SCHEDULER.sleep(COMMIT_INTERVAL);
-                }
-              });
+      dataset.planCompaction().ifPresent(compaction -> commitCompaction(dataset, compaction));
     }
+  }
+
+  private void commitCompaction(SyntheticDataset dataset, Function<DataPack, ChangeSet> compaction) {
+    OptionalLong version = commitChanges(compaction);
+    while (version.isEmpty()) {
+      SCHEDULER.sleep(COMMIT_INTERVAL);
+      version = commitChanges(compaction);
+    }
+    dataset.recordCompaction(compaction.apply(new DataPack("unused")), version.getAsLong());
   }
 
   private OptionalLong commitChanges(Function<DataPack, ChangeSet> changes) {

@@ -1,4 +1,5 @@
 package dev.lockstep.commit.sequencer.intent;
+import dev.lockstep.commit.request.WriterDigester;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.intent.ChangeSetSignatures;
@@ -178,7 +179,7 @@ public final class IntentRecovery {
       Intent intent, AttemptReference attempt, ByteString signed) {
     ChangeSetSignatures.verifySignature(signed, intent);
     ChangeSet changeSet = ChangeSet.fromBytes(signed);
-    return new ValidationLoop(sequencer, context.nodeCache(), context.scheduler())
+    return new ValidationLoop(sequencer, new WriterDigester(), context.nodeCache(), context.scheduler())
         .submitChanges(
             attempt,
             changeSet,

@@ -150,10 +150,6 @@ public final class IntentTable {
     return intentsByKey.containsKey(key);
   }
 
-  public int countIntents() {
-    return intentsByKey.size();
-  }
-
   public Optional<OpenIntent> findAttempt(String key, String attemptId) {
     return Optional.ofNullable(intentsByKey.get(key))
         .filter(intent -> intent.getIntent().getAttemptId().equals(attemptId));

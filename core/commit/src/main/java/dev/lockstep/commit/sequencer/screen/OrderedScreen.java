@@ -20,7 +20,7 @@ public final class OrderedScreen {
     }
   }
 
-  /** In the units of {@link WriteLog.Probe#estimateCost}. A costlier commit is undecided. */
+  /** In the units of {@link Probe#estimateCost}. A costlier commit is undecided. */
   private static final long MAX_COST = 2_000_000;
 
   private OrderedScreen() {}
@@ -31,9 +31,9 @@ public final class OrderedScreen {
    */
   public static void checkReads(Proposal.Commit commit, WriteLog writeLog, Snapshot previous) {
     long remainingCost = MAX_COST;
-    for (WriteLog.Probe probe :
+    for (Probe probe :
         commit.probes() == null
-            ? WriteLog.Probe.createForPresentTables(commit.changeSet(), previous)
+            ? Probe.createForPresentTables(commit.changeSet(), previous)
             : commit.probes()) {
       List<RecordedChange> changes = listChanges(probe, writeLog, previous, commit.screenedVersion());
       remainingCost -= probe.estimateCost(changes);
@@ -44,13 +44,13 @@ public final class OrderedScreen {
   }
 
   private static List<RecordedChange> listChanges(
-      WriteLog.Probe probe, WriteLog writeLog, Snapshot previous, long version) {
+      Probe probe, WriteLog writeLog, Snapshot previous, long version) {
     WriteLog.Lookup logged = writeLog.findChanges(probe, version, Long.MAX_VALUE);
     if (logged.startVersion() <= version) {
       return logged.changes();
     }
     // Applying the change set refuses a table that was dropped or replaced.
-    return probe.read().findTable(previous).stream()
+    return probe.getRead().findTable(previous).stream()
         .flatMap(
             table ->
                 ChangeSource.MANIFESTS

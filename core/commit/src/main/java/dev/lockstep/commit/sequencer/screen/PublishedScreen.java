@@ -59,13 +59,13 @@ public final class PublishedScreen {
    */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** In the units of {@link WriteLog.Probe#estimateCost}. A cheaper screen needs no permit. */
+  /** In the units of {@link Probe#estimateCost}. A cheaper screen needs no permit. */
   private static final long MAX_UNQUEUED_COST = 100_000;
 
   private static final long MAX_COST = 16_000_000;
 
   /** A probe, and the changes that digests do not rule out. They are null if unknown. */
-  private record Comparison(WriteLog.Probe probe, @Nullable List<RecordedChange> changes) {
+  private record Comparison(Probe probe, @Nullable List<RecordedChange> changes) {
     long estimateCost() {
       return changes == null ? 0 : probe.estimateCost(changes);
     }
@@ -94,24 +94,6 @@ public final class PublishedScreen {
   }
 
   /**
-   * Returns a probe for each row read, or empty if {@code published} lacks a table that was read.
-   */
-  public Optional<List<WriteLog.Probe>> createProbes(
-      Snapshot published, ChangeSet changeSet, ScreenHints hints) {
-    List<WriteLog.Probe> probes = new ArrayList<>();
-    for (TableRead read : changeSet.readSet().reads()) {
-      Optional<Table> table = read.findTable(published);
-      if (table.isEmpty()) {
-        return Optional.empty();
-      }
-      if (read.coversRows()) {
-        probes.add(WriteLog.Probe.create(changeSet, read, table.get(), hints));
-      }
-    }
-    return Optional.of(probes);
-  }
-
-  /**
    * Checks the versions after {@code checkedVersion}, up to {@code published}.
    *
    * @throws LockstepException with {@code UNAVAILABLE} if the term or the attempt ends meanwhile
@@ -120,7 +102,7 @@ public final class PublishedScreen {
       OpenIntent intent,
       RootPointer published,
       ChangeSet changeSet,
-      @Nullable List<WriteLog.Probe> probes,
+      @Nullable List<Probe> probes,
       long checkedVersion) {
     if (changeSet.readSet().reads().isEmpty() || checkedVersion >= published.version()) {
       return new Verdict.Clear(checkedVersion);
@@ -143,12 +125,12 @@ public final class PublishedScreen {
       this.checkedVersion = checkedVersion;
     }
 
-    Verdict createVerdict(@Nullable List<WriteLog.Probe> probes) {
+    Verdict createVerdict(@Nullable List<Probe> probes) {
       Map<TableRead, List<TableChange>> candidatesByRead =
           compareWithLimits(
               listComparisons(
                   probes == null
-                      ? WriteLog.Probe.createForPresentTables(changeSet, openSnapshot())
+                      ? Probe.createForPresentTables(changeSet, openSnapshot())
                       : probes));
       if (candidatesByRead.isEmpty()) {
         // The screen skips a table that has another name now, but a later rename can bring it back.
@@ -183,12 +165,12 @@ public final class PublishedScreen {
      * Returns the probes that the cached part of the index clears up to {@code version}, which are
      * nearly all.
      */
-    private Set<WriteLog.Probe> findCleared(List<WriteLog.Probe> probes, long version) {
-      Set<WriteLog.Probe> cleared = Sets.newIdentityHashSet();
+    private Set<Probe> findCleared(List<Probe> probes, long version) {
+      Set<Probe> cleared = Sets.newIdentityHashSet();
       try {
         ConflictIndex.View view = loader.index().openCachedView(published, checkedVersion, version);
         probes.stream()
-            .filter(probe -> view.findLastCandidate(probe.digest()) <= checkedVersion)
+            .filter(probe -> view.findLastCandidate(probe.getDigest()) <= checkedVersion)
             .forEach(cleared::add);
         return cleared;
       } catch (NodeNotCachedException _) {
@@ -196,7 +178,7 @@ public final class PublishedScreen {
       }
     }
 
-    private List<Comparison> listComparisons(List<WriteLog.Probe> probes) {
+    private List<Comparison> listComparisons(List<Probe> probes) {
       List<WriteLog.Lookup> lookups =
           probes.stream()
               .map(probe -> writeLog.findChanges(probe, checkedVersion, published.version()))
@@ -204,19 +186,19 @@ public final class PublishedScreen {
       // The newest segments of the index have one encoded entry per write, so the log is cheaper.
       long logStartVersion =
           lookups.stream().mapToLong(WriteLog.Lookup::startVersion).max().orElse(0);
-      Set<WriteLog.Probe> clearedBeforeLog =
+      Set<Probe> clearedBeforeLog =
           logStartVersion > checkedVersion ? findCleared(probes, logStartVersion) : Set.of();
       Snapshot snapshot = null;
       List<CompletableFuture<Comparison>> comparisons = new ArrayList<>();
       for (int index = 0; index < probes.size(); index++) {
-        WriteLog.Probe probe = probes.get(index);
+        Probe probe = probes.get(index);
         WriteLog.Lookup logged = lookups.get(index);
         if (logged.startVersion() <= checkedVersion || clearedBeforeLog.contains(probe)) {
           comparisons.add(
               CompletableFuture.completedFuture(new Comparison(probe, logged.changes())));
         } else {
           snapshot = snapshot == null ? openSnapshot() : snapshot;
-          Optional<Table> table = probe.read().findTable(snapshot);
+          Optional<Table> table = probe.getRead().findTable(snapshot);
           comparisons.add(
               scheduler.startTask(
                   () ->
@@ -244,12 +226,12 @@ public final class PublishedScreen {
      * earlier one, because the read is then undecided or in conflict whatever they are.
      */
     private Optional<List<RecordedChange>> loadChanges(
-        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
+        Probe probe, Table table, WriteLog.Lookup logged) {
       ConflictIndex.View view =
           loader.index().openView(published, checkedVersion, fence::checkActive);
-      view.prefetchBlocks(probe.digest());
+      view.prefetchBlocks(probe.getDigest());
       long lastVersion =
-          Math.min(view.findLastCandidate(probe.digest()), table.getContentVersion());
+          Math.min(view.findLastCandidate(probe.getDigest()), table.getContentVersion());
       if (lastVersion <= checkedVersion) {
         return Optional.of(List.of());
       }
@@ -268,7 +250,7 @@ public final class PublishedScreen {
       }
       var search =
           new CandidateLoader.Search(
-              published, table, probe.digest(), checkedVersion, logged.startVersion());
+              published, table, probe.getDigest(), checkedVersion, logged.startVersion());
       // A load is shared between attempts, so only the end of the term cancels it.
       return loader
           .loadCandidates(search, MAX_LOADED_CHANGE_COUNT, deadline, fence::checkActive)
@@ -276,7 +258,7 @@ public final class PublishedScreen {
     }
 
     private Optional<List<RecordedChange>> tryLoadChanges(
-        WriteLog.Probe probe, Table table, WriteLog.Lookup logged) {
+        Probe probe, Table table, WriteLog.Lookup logged) {
       try {
         return loadChanges(probe, table, logged);
       } catch (LockstepException e) {
@@ -310,13 +292,13 @@ public final class PublishedScreen {
         List<RecordedChange> changes = comparison.changes();
         long cost = comparison.estimateCost();
         if (changes == null || cost > remainingCost) {
-          candidatesByRead.put(comparison.probe().read(), List.of());
+          candidatesByRead.put(comparison.probe().getRead(), List.of());
           continue;
         }
         remainingCost -= cost;
         List<TableChange> candidates = comparison.probe().findConflictCandidates(changes);
         if (!candidates.isEmpty()) {
-          candidatesByRead.put(comparison.probe().read(), candidates);
+          candidatesByRead.put(comparison.probe().getRead(), candidates);
         }
       }
       return candidatesByRead;

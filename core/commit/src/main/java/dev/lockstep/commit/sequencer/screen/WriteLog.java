@@ -1,118 +1,38 @@
 package dev.lockstep.commit.sequencer.screen;
-
-import com.google.protobuf.ByteString;
-import dev.lockstep.commit.conflict.IndexWriter;
-import dev.lockstep.commit.request.ConflictChecker;
-import dev.lockstep.commit.request.ScreenHints;
-import dev.lockstep.common.MonotonicClock;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.ConflictScreen;
-import dev.lockstep.format.change.ReadDigest;
-import dev.lockstep.format.change.RecordedChange;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.change.WriteDigest;
-import dev.lockstep.format.change.WriteHashes;
-import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.table.Table;
-import dev.lockstep.format.table.TableChange;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collection;
+import com.google.common.primitives.Longs;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.lockstep.format.change.ReadHashes;
+import dev.lockstep.format.change.RecordedChange;
+import dev.lockstep.common.MonotonicClock;
 import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import dev.lockstep.format.schema.Identifiers;
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Queue;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.filter.KeyHashes;
+import java.util.Map;
+import java.util.List;
+
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The row writes of the last seconds by table, unpublished ones included. The {@link OrderedScreen}
- * checks them, and they spare the screen of a recent base the manifests. Most cost a check one test
- * of a digest. See journal/sequencer-load.md.
+ * The row writes of the last seconds, unpublished ones included. The {@link OrderedScreen} checks
+ * them, and they spare the screen of a recent base the manifests. See journal/byte-manifests.md.
+ *
+ * <p>Commits are chained by version: once for each table, and once for each hash of a key or value.
+ * A read follows the chains of its hashes, which are nearly always empty since its base. If it has
+ * none, or a later write has none, it follows that of its table.
  *
  * <p>Only the serial section adds commits. Lookups are thread-safe.
  */
 public final class WriteLog {
-  /**
-   * A read, with all that comparing it with a write needs.
-   *
-   * @param readKeys see {@link ConflictChecker#hashReadKeys}
-   * @param costPerTerm see {@link #estimateCost}
-   */
-  public record Probe(
-      TableRead read,
-      @Nullable KeyHashes readKeys,
-      List<Change.WriteRows> writes,
-      List<Integer> primaryKey,
-      ReadDigest digest,
-      long costPerTerm) {
-    private static final int COST_PER_FILE = 8;
-    private static final int KEY_HASHES_PER_COST_UNIT = 4;
-
-    static Probe create(ChangeSet changeSet, TableRead read, Table table, ScreenHints hints) {
-      List<Change.WriteRows> writes = changeSet.listWrites(table.getId());
-      long cost = 1;
-      for (RowPredicate predicate : read.predicates()) {
-        cost += predicate.filter().countTerms();
-      }
-      for (Change.WriteRows write :
-          read.readsWrittenKeys() ? writes : List.<Change.WriteRows>of()) {
-        KeyHashes hashes = write.keyHashes();
-        cost += (long) COST_PER_FILE * write.contents().size();
-        cost += hashes == null ? 0 : hashes.countHashes() / KEY_HASHES_PER_COST_UNIT;
-      }
-      return new Probe(
-          read,
-          // The hints describe the rows at the base.
-          read.pendingBase() == null ? hints.readKeysByTableId().get(table.getId()) : null,
-          writes,
-          table.getSchema().primaryKey(),
-          ReadDigest.create(read, writes, table.getSchema().primaryKey()),
-          cost);
-    }
-
-    /** Returns a probe for each row read of a table that {@code snapshot} has. */
-    static List<Probe> createForPresentTables(ChangeSet changeSet, Snapshot snapshot) {
-      return changeSet.readSet().reads().stream()
-          .filter(TableRead::coversRows)
-          .flatMap(
-              read ->
-                  read.findTable(snapshot).stream()
-                      .map(table -> create(changeSet, read, table, ScreenHints.NONE)))
-          .toList();
-    }
-
-    /** Bounds the work of {@link #findConflictCandidates}, in comparisons of two filter terms. */
-    long estimateCost(List<RecordedChange> changes) {
-      long termCount = 0;
-      for (RecordedChange change : changes) {
-        termCount += change.getTermCount();
-      }
-      return costPerTerm * termCount;
-    }
-
-    List<TableChange> findConflictCandidates(List<RecordedChange> changes) {
-      return changes.isEmpty()
-          ? List.of()
-          : changes.stream()
-              .filter(
-                  change ->
-                      !read.hasSeenVersion(change.getVersion())
-                          && ConflictScreen.mayConflict(
-                              read,
-                              readKeys,
-                              writes,
-                              primaryKey,
-                              change.getChange(),
-                              change.getHashes()))
-              .map(RecordedChange::getChange)
-              .toList();
-    }
-  }
-
   /**
    * The result of {@link #findChanges}.
    *
@@ -120,86 +40,54 @@ public final class WriteLog {
    */
   record Lookup(long startVersion, List<RecordedChange> changes) {}
 
-  /**
-   * A queued commit is checked against all that were queued before it. One merged digest rules out
-   * this many writes to a table, so that a backlog adds little to the cost of each commit.
-   */
-  private static final int BLOCK_LENGTH = 32;
+  /** The last versions that wrote one table. */
+  private static final class TableVersions {
+    volatile long last;
+    volatile long lastWithoutKeys;
 
-  private static final Duration MAX_AGE = Duration.ofSeconds(30);
+    /** The last one without hashes of {@link #columnId}, before which it is updated. */
+    volatile long lastWithoutValues;
 
-  /** One table's part of a commit. Its request creates it, and {@link #addCommit} links it. */
-  public static final class Write {
-    private final long tableId;
-    private final WriteDigest digest;
-    private final ByteString encodedDigest;
-    private RecordedChange change;
-    private long version;
-    private long addedAtNanos;
-    private volatile @Nullable Write older;
-    private @Nullable Write newer;
+    volatile int columnId = LoggedCommit.NO_COLUMN;
 
-    // The block of writes to the table that ends with this one.
-    private int blockLength = 1;
-    private long blockStartVersion;
-    private volatile @Nullable Write olderThanBlock;
-    private volatile @Nullable WriteDigest blockDigest;
-
-    Write(Change.WriteRows rows, WriteDigest digest, WriteHashes hashes) {
-      this.digest = digest;
-      this.encodedDigest = digest.toBytes();
-      this.tableId = rows.target().tableId();
-      this.change = RecordedChange.createUnversioned(rows, hashes);
-    }
-
-    /** Returns the change, unless its digest rules out a conflict with {@code probe}. */
-    Optional<RecordedChange> findCandidate(Probe probe) {
-      return digest.findCandidateAge(probe.digest).isPresent()
-          ? Optional.of(change)
-          : Optional.empty();
-    }
-
-    private void linkAfter(@Nullable Write previous) {
-      older = previous;
-      olderThanBlock = previous;
-      blockStartVersion = version;
-      if (previous != null) {
-        previous.newer = this;
-        if (previous.blockLength < BLOCK_LENGTH) {
-          blockLength = previous.blockLength + 1;
-          blockStartVersion = previous.blockStartVersion;
-          olderThanBlock = previous.olderThanBlock;
-        }
+    void addWrite(long version, boolean hasKeys, int hashedColumnId) {
+      if (!hasKeys) {
+        lastWithoutKeys = version;
       }
-    }
-
-    /** Merged on first use, from the writes that are still in the log. */
-    private WriteDigest getBlockDigest() {
-      WriteDigest merged = blockDigest;
-      if (merged == null) {
-        List<WriteDigest> digests = new ArrayList<>();
-        for (Write write = this;
-            write != null && digests.size() < blockLength;
-            write = write.older) {
-          digests.add(write.digest);
-        }
-        merged = WriteDigest.mergeAll(digests.reversed(), new int[digests.size()]);
-        blockDigest = merged;
+      if (hashedColumnId == LoggedCommit.NO_COLUMN) {
+        lastWithoutValues = version;
+      } else if (hashedColumnId != columnId) {
+        lastWithoutValues = last;
+        columnId = hashedColumnId;
       }
-      return merged;
+      last = version;
     }
 
-    /** Call it after {@link #addCommit}. */
-    public void addToIndex(IndexWriter index) {
-      index.addWrite(tableId, version, encodedDigest);
+    /** Returns hashes of which each conflicting write after {@code version} has one, if any. */
+    @Nullable KeyHashes selectHashes(ReadHashes read, long version) {
+      if (read.keys() != null && lastWithoutKeys <= version) {
+        return read.keys();
+      }
+      return read.columnId() == columnId && lastWithoutValues <= version ? read.values() : null;
     }
   }
 
+  private static final Duration MAX_AGE = Duration.ofSeconds(30);
+  private static final int HEAP_BYTES_PER_BUCKET = 256;
+  private static final int MAX_BUCKET_COUNT = 1 << 20;
+  private static final int MIN_SWEPT_TABLE_COUNT = 1024;
+
   private final long maxHeapBytes;
   private final MonotonicClock clock;
-  private final Map<Long, Write> newestByTableId = new ConcurrentHashMap<>();
-  private final Queue<Write> writes = new ArrayDeque<>();
-  private long heapBytes;
+  private final Map<Long, LoggedCommit> commitsByVersion = new ConcurrentHashMap<>();
+  private final Map<Long, TableVersions> versionsByTableId = new ConcurrentHashMap<>();
+  private final Queue<LoggedCommit> commits = new ArrayDeque<>();
+
+  /** The last version with a chain key in each bucket. */
+  private final AtomicLongArray lastVersions;
+
+  private final AtomicLong heapBytes = new AtomicLong();
+  private int sweptTableCount = MIN_SWEPT_TABLE_COUNT;
 
   /** The log has every write after this version. */
   private volatile long startVersion;
@@ -208,60 +96,127 @@ public final class WriteLog {
     this.startVersion = startVersion;
     this.clock = clock;
     this.maxHeapBytes = maxHeapBytes;
+    this.lastVersions =
+        new AtomicLongArray(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BUCKET, 1, MAX_BUCKET_COUNT));
   }
 
-  public void addCommit(long version, List<Write> commitWrites) {
+  /**
+   * A commit mostly has the same few tenants in all of its tables, so a chain spans a dataset. A
+   * table that moves to another refuses the commits that have read it before.
+   */
+  static int hashDataset(TableTarget target) {
+    return Identifiers.normalize(target.name().dataset()).hashCode();
+  }
+
+  static int getChainKey(int datasetHash, int hash) {
+    return hash + datasetHash * 0x9E3779B9;
+  }
+
+  /** Ascending keys have ascending buckets. */
+  private int getBucket(int chainKey) {
+    return (int) (((long) chainKey - Integer.MIN_VALUE) * lastVersions.length() >>> Integer.SIZE);
+  }
+
+  public void addCommit(long version, LoggedCommit commit) {
     long nowNanos = clock.getNanos();
-    for (Write write : commitWrites) {
-      write.version = version;
-      write.change = write.change.withVersion(version);
-      write.addedAtNanos = nowNanos;
-      newestByTableId.compute(
-          write.tableId,
-          (_, older) -> {
-            write.linkAfter(older);
-            return write;
-          });
-      writes.add(write);
-      heapBytes += write.change.getHeapBytes();
+    if (commit.tableIds.length > 0) {
+      commit.version = version;
+      commit.addedAtNanos = nowNanos;
+      linkCommit(commit);
+      commits.add(commit);
     }
-    while (!writes.isEmpty()
-        && (heapBytes > maxHeapBytes
-            || nowNanos - writes.element().addedAtNanos > MAX_AGE.toNanos())) {
-      removeOldest();
+    while (!commits.isEmpty()
+        && (heapBytes.get() > maxHeapBytes
+            || nowNanos - commits.element().addedAtNanos > MAX_AGE.toNanos())) {
+      LoggedCommit oldest = commits.remove();
+      startVersion = oldest.version;
+      commitsByVersion.remove(oldest.version);
+      heapBytes.addAndGet(-oldest.releaseHeapBytes());
+    }
+    if (versionsByTableId.size() > 2 * sweptTableCount) {
+      versionsByTableId.values().removeIf(table -> table.last <= startVersion);
+      sweptTableCount = Math.max(MIN_SWEPT_TABLE_COUNT, versionsByTableId.size());
+    }
+  }
+
+  /** A lookup can reach the commit only once all of its links are set. */
+  private void linkCommit(LoggedCommit commit) {
+    TableVersions[] tables = new TableVersions[commit.tableIds.length];
+    for (int index = 0; index < tables.length; index++) {
+      tables[index] =
+          versionsByTableId.computeIfAbsent(commit.tableIds[index], _ -> new TableVersions());
+      commit.previousTableVersions[index] = tables[index].last;
+    }
+    for (int index = 0; index < commit.chainKeys.length; index++) {
+      commit.previousChainVersions[index] = lastVersions.getPlain(getBucket(commit.chainKeys[index]));
+    }
+    heapBytes.addAndGet(commit.getHeapBytes());
+    commitsByVersion.put(commit.version, commit);
+    for (int chainKey : commit.chainKeys) {
+      lastVersions.setRelease(getBucket(chainKey), commit.version);
+    }
+    for (int index = 0; index < tables.length; index++) {
+      tables[index].addWrite(
+          commit.version, commit.hasHashedKeys[index], commit.hashedColumnIds[index]);
     }
   }
 
   /** Finds the writes in (version, maxVersion] that may conflict with probe, oldest first. */
   Lookup findChanges(Probe probe, long version, long maxVersion) {
-    List<RecordedChange> changes = new ArrayList<>();
-    Write write = newestByTableId.get(probe.read.target().tableId());
-    while (write != null && write.version > version) {
-      if (write.blockLength == BLOCK_LENGTH
-          && write.blockStartVersion > version
-          && write.getBlockDigest().findCandidateAge(probe.digest).isEmpty()) {
-        write = write.olderThanBlock;
-        continue;
+    TableTarget target = probe.getRead().target();
+    TableVersions table = versionsByTableId.get(target.tableId());
+    List<RecordedChange> changes = new ArrayList<>(0);
+    if (table != null && table.last > version) {
+      KeyHashes hashes = table.selectHashes(probe.getHashes(), version);
+      for (LoggedCommit commit :
+          hashes == null
+              ? followTable(target.tableId(), table.last, version)
+              : followHashes(hashDataset(target), hashes, version)) {
+        for (int index = 0; commit.version <= maxVersion && index < commit.tableIds.length; index++) {
+          if (commit.tableIds[index] == target.tableId() && commit.mayConflict(index, probe)) {
+            changes.add(commit.getChange(index, heapBytes::addAndGet));
+          }
+        }
       }
-      if (write.version <= maxVersion) {
-        write.findCandidate(probe).ifPresent(changes::add);
-      }
-      write = write.older;
     }
-    // Read last, because the start advances before a write is removed.
-    return new Lookup(startVersion, changes.reversed());
+    // Read last, because the start advances before a commit is removed.
+    return new Lookup(startVersion, changes);
   }
 
-  private void removeOldest() {
-    Write oldest = writes.remove();
-    startVersion = oldest.version;
-    heapBytes -= oldest.change.getHeapBytes();
-    oldest.olderThanBlock = null;
-    if (oldest.newer == null) {
-      newestByTableId.remove(oldest.tableId);
-    } else {
-      oldest.newer.older = null;
-      oldest.newer = null;
+  private @Nullable LoggedCommit findCommitAfter(long version, long baseVersion) {
+    return version > baseVersion ? commitsByVersion.get(version) : null;
+  }
+
+  private List<LoggedCommit> followTable(long tableId, long lastVersion, long baseVersion) {
+    List<LoggedCommit> found = new ArrayList<>();
+    for (LoggedCommit commit = findCommitAfter(lastVersion, baseVersion); commit != null; ) {
+      found.add(commit);
+      long previous = commit.previousTableVersions[Longs.indexOf(commit.tableIds, tableId)];
+      commit = findCommitAfter(previous, baseVersion);
     }
+    return found.reversed();
+  }
+
+  private Collection<LoggedCommit> followHashes(int datasetHash, KeyHashes hashes, long baseVersion) {
+    NavigableMap<Long, LoggedCommit> found = new TreeMap<>();
+    for (int hashIndex = 0; hashIndex < hashes.countHashes(); hashIndex++) {
+      int chainKey = getChainKey(datasetHash, hashes.getHash(hashIndex));
+      int bucket = getBucket(chainKey);
+      LoggedCommit commit = findCommitAfter(lastVersions.get(bucket), baseVersion);
+      while (commit != null) {
+        int index = Arrays.binarySearch(commit.chainKeys, chainKey);
+        if (index >= 0) {
+          found.put(commit.version, commit);
+        } else {
+          // Another key has the bucket, and is next to where this one would be.
+          index = -index - 1;
+          boolean isNext =
+              index < commit.chainKeys.length && getBucket(commit.chainKeys[index]) == bucket;
+          index = isNext ? index : index - 1;
+        }
+        commit = findCommitAfter(commit.previousChainVersions[index], baseVersion);
+      }
+    }
+    return found.values();
   }
 }

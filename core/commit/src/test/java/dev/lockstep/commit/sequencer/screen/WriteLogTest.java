@@ -1,4 +1,18 @@
 package dev.lockstep.commit.sequencer.screen;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.commit.request.ScreenHints;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lockstep.format.table.FileLocation;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Random;
+import dev.lockstep.format.filter.ColumnBounds;
+import java.util.stream.Stream;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.commit.request.DigestLayout;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,9 +41,8 @@ import org.junit.jupiter.api.Test;
 class WriteLogTest {
   private static final TableRead READ =
       new TableRead(TestCommits.getTarget(0), List.of(RowPredicate.ALL_ROWS), false);
-  private static final WriteLog.Probe PROBE =
-      new WriteLog.Probe(
-          READ, null, List.of(), List.of(), ReadDigest.create(READ, List.of(), List.of()), 1);
+  private static final DigestLayout LAYOUT = DigestLayout.of(List.of(1), List.of());
+  private static final Probe PROBE = createProbe(READ);
 
   private long nanos;
   private final WriteLog log = new WriteLog(10, 10_000_000, () -> nanos);
@@ -95,7 +108,7 @@ class WriteLogTest {
   }
 
   @Test
-  void findsEachWriteAmongBlocksOfOtherValuesAfterOldOnesAreRemoved() {
+  void findsEachWriteAmongThoseOfOtherValuesAfterOldOnesAreRemoved() {
     for (int version = 11; version <= 210; version++) {
       nanos += Duration.ofMillis(200).toNanos();
       List<EntryContent> contents = List.of(new EntryContent.PredicateDelete(selectValue(version)));
@@ -104,14 +117,90 @@ class WriteLogTest {
 
     for (long version = 60; version <= 210; version++) {
       TableRead read = new TableRead(READ.target(), List.of(selectValue(version)), false);
-      var probe =
-          new WriteLog.Probe(
-              read, null, List.of(), List.of(), ReadDigest.create(read, List.of(), List.of()), 1);
+      Probe probe = createProbe(read);
       WriteLog.Lookup lookup = log.findChanges(probe, 10, 210);
       assertThat(lookup.startVersion()).isEqualTo(59);
       assertThat(lookup.changes()).extracting(RecordedChange::getVersion).containsExactly(version);
       assertThat(log.findChanges(probe, version, 210).changes()).isEmpty();
     }
+  }
+
+  /** The smaller log has 150 buckets, so that chains collide, and removes old commits. */
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 50_000_000})
+  void findsTheWritesThatAScanOfAllDigestsFinds(int maxHeapBytes) {
+    Random random = new Random(maxHeapBytes);
+    WriteLog chained = new WriteLog(0, maxHeapBytes, () -> nanos);
+    record Written(long version, long tableId, WriteDigest digest) {}
+    List<Written> history = new ArrayList<>();
+    int matchCount = 0;
+
+    for (long version = 1; version <= 3000; version++) {
+      ChangeSet changeSet =
+          new ChangeSet(
+              Stream.generate(() -> drawWrite(random)).limit(random.nextInt(1, 4)).toList(),
+              ReadSet.EMPTY,
+              "");
+      DigestLayout layout = drawLayout(random, version);
+      List<ByteString> digests = new ArrayList<>();
+      for (Change.WriteRows write : changeSet.listWrites()) {
+        digests.add(layout.digestWrite(changeSet, write));
+        history.add(
+            new Written(version, write.target().tableId(), WriteDigest.fromBytes(digests.getLast())));
+      }
+      chained.addCommit(
+          version, new LoggedCommit(changeSet, changeSet.toBytes(), digests, ScreenHints.NONE));
+
+      Change.WriteRows own = (Change.WriteRows) drawWrite(random);
+      boolean readsKeys = random.nextBoolean();
+      TableRead read =
+          new TableRead(
+              own.target(), readsKeys ? List.of() : List.of(selectValue(random.nextInt(40))), readsKeys);
+      Probe probe =
+          new Probe(ChangeSet.of(own), read, drawLayout(random, version), ScreenHints.NONE, null);
+      long baseVersion = Math.max(0, version - random.nextInt(30));
+      long maxVersion = version - random.nextInt(3);
+      WriteLog.Lookup lookup = chained.findChanges(probe, baseVersion, maxVersion);
+
+      assertThat(lookup.changes())
+          .extracting(RecordedChange::getVersion)
+          .containsExactlyElementsOf(
+              history.stream()
+                  .filter(write -> write.version > Math.max(baseVersion, lookup.startVersion()))
+                  .filter(write -> write.version <= maxVersion && write.tableId == own.target().tableId())
+                  .filter(write -> write.digest.findCandidateAge(probe.getDigest()).isPresent())
+                  .map(Written::version)
+                  .toList());
+      matchCount += lookup.changes().size();
+    }
+    assertThat(matchCount).isGreaterThan(300);
+  }
+
+  /** The hashed column changes for some stretches of versions. */
+  private static DigestLayout drawLayout(Random random, long version) {
+    int columnId = version % 200 > 170 ? random.nextInt(1, 3) : 1;
+    return DigestLayout.of(List.of(columnId), List.of(1, 2));
+  }
+
+  /** A few writes lack the hashes of their keys, or of their values. */
+  private static Change drawWrite(Random random) {
+    List<Value> values = random.longs(2, 0, 40).mapToObj(Value::ofLong).toList();
+    ColumnBounds column =
+        random.nextInt(40) == 0
+            ? ColumnBounds.of(Value.ofLong(0), Value.ofLong(40), false)
+            : ColumnBounds.ofValues(values, false);
+    DataFile file =
+        new DataFile(
+            new FileLocation("data/0.pack", 0, 1, 0, null),
+            2,
+            1,
+            List.of(1, 2),
+            List.of(),
+            new Bounds(Map.of(1, column, 2, column)));
+    return new Change.WriteRows(
+        TestCommits.getTarget(random.nextInt(2) + random.nextInt(2) * TestCommits.TABLES_PER_DATASET),
+        List.of(new EntryContent.Rows(file)),
+        random.nextInt(40) == 0 ? null : KeyHashes.of(random.ints(3, 0, 10).map(key -> key * 0x9E3779B9)).orElseThrow());
   }
 
   private static RowPredicate selectValue(long value) {
@@ -128,9 +217,16 @@ class WriteLogTest {
                 .getFirst()));
   }
 
-  private static List<WriteLog.Write> createWrites(Change change) {
-    Change.WriteRows rows = (Change.WriteRows) change;
-    return List.of(
-        new WriteLog.Write(rows, WriteDigest.create(rows, List.of(1), 16), WriteHashes.UNKNOWN));
+  private static Probe createProbe(TableRead read) {
+    return new Probe(ChangeSet.of(), read, LAYOUT, ScreenHints.NONE, /* writerHashes= */ null);
+  }
+
+  private static LoggedCommit createWrites(Change change) {
+    ChangeSet changeSet = ChangeSet.of(change);
+    return new LoggedCommit(
+        changeSet,
+        changeSet.toBytes(),
+        List.of(LAYOUT.digestWrite(changeSet, (Change.WriteRows) change)),
+        ScreenHints.NONE);
   }
 }

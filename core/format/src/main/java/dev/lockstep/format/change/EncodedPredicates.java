@@ -1,0 +1,39 @@
+package dev.lockstep.format.change;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.proto.SchemaProtos;
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.RowPredicate;
+import java.util.List;
+
+import java.util.AbstractList;
+import java.util.RandomAccess;
+
+/** The predicates of a decoded read, which are themselves decoded on first use. Thread-safe. */
+final class EncodedPredicates extends AbstractList<RowPredicate> implements RandomAccess {
+  private final List<ByteString> encoded;
+  private volatile @Nullable List<RowPredicate> decoded;
+
+  EncodedPredicates(List<ByteString> encoded) {
+    this.encoded = encoded;
+  }
+
+  @Override
+  public RowPredicate get(int index) {
+    List<RowPredicate> predicates = decoded;
+    if (predicates == null) {
+      predicates =
+          encoded.stream()
+              .map(bytes -> Messages.parse(SchemaProtos.RowPredicate.parser(), bytes))
+              .map(RowPredicate::fromProto)
+              .toList();
+      decoded = predicates;
+    }
+    return predicates.get(index);
+  }
+
+  @Override
+  public int size() {
+    return encoded.size();
+  }
+}
