@@ -1,5 +1,4 @@
 package dev.lockstep.commit;
-import dev.lockstep.commit.request.WriterDigester;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
@@ -24,6 +23,7 @@ import dev.lockstep.commit.request.DataPackState;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.request.ValidationLoop;
+import dev.lockstep.commit.request.WriterDigester;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.ErrorCode;
@@ -339,7 +339,7 @@ public final class Committer {
               new ValidationLoop(
                   request ->
                       sendAttemptRequest(attempt, completeSubmit(attempt, request), SUBMIT_TIMEOUT),
- digester,
+                  digester,
                   nodeReader,
                   scheduler));
     } catch (RuntimeException e) {

@@ -79,7 +79,8 @@ public final class SyntheticSequencerLoad {
       runConcurrently(
           DATASET_COUNT,
           index -> {
-            SyntheticDataset dataset = new SyntheticDataset(index + 1, WRITERS_PER_DATASET, /* fileBytes= */ 8);
+            SyntheticDataset dataset =
+                new SyntheticDataset(index + 1, WRITERS_PER_DATASET, /* fileBytes= */ 8);
             var _ = commitWithRetries(commits, _ -> dataset.createSchema());
             runConcurrently(WRITERS_PER_DATASET, writer -> runWriter(commits, dataset, writer));
           });

@@ -40,7 +40,8 @@ class CloneSimulationTest {
         @Override
         public void adaptCache(Node node, SealedPack pack) {
           Head head =
-              requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head())).decode(Head.CODEC);
+              requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head()))
+                  .decode(Head.CODEC);
           NodeRef holds = head.sourceHolds();
           if (holds != null && pack.getNodes().listNodes().containsKey(holds)) {
             NodeWriter writer =

@@ -262,7 +262,8 @@ enum ProtocolBug implements NodeAdapter {
       Node node, SealedPack pack, Function<Head, @Nullable NodeRef> child) {
     NodeRef newRef =
         child.apply(
-            requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head())).decode(Head.CODEC));
+            requireNonNull(pack.getNodes().listNodes().get(pack.getPointer().head()))
+                .decode(Head.CODEC));
     node.commits()
         .getHeadTracker()
         .findCachedHead()

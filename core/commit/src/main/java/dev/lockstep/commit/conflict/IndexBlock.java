@@ -1,11 +1,9 @@
 package dev.lockstep.commit.conflict;
-import dev.lockstep.format.pack.MessageWriter;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.proto.CommitProtos.IndexBlockRecord;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.pack.NodeCodec;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;

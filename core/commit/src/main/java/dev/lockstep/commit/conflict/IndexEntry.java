@@ -1,11 +1,11 @@
 package dev.lockstep.commit.conflict;
-import dev.lockstep.format.pack.MessageWriter;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.IndexEntryRecord;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.WriteDigest;
+import dev.lockstep.format.pack.MessageWriter;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -52,7 +52,7 @@ record IndexEntry(
   void writeFields(MessageWriter message) {
     message
         .writeUnsigned(IndexEntryRecord.LAST_VERSION_FIELD_NUMBER, lastVersion)
-        .writeUnsigned(IndexEntryRecord.SPAN_FIELD_NUMBER, Math.toIntExact(lastVersion - firstVersion))
+        .writeUnsigned(IndexEntryRecord.SPAN_FIELD_NUMBER, lastVersion - firstVersion)
         .writeUnsigned(IndexEntryRecord.CHANGE_COUNT_FIELD_NUMBER, changeCount)
         .writeBytes(IndexEntryRecord.DIGEST_FIELD_NUMBER, digest);
   }

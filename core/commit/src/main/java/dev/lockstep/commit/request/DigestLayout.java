@@ -1,16 +1,16 @@
 package dev.lockstep.commit.request;
-import dev.lockstep.format.change.TableRead;
-import com.google.common.hash.Hasher;
-import dev.lockstep.format.change.ReadDigest;
-import com.google.common.hash.Hashing;
-import dev.lockstep.format.change.WriteDigest;
-import dev.lockstep.format.change.ChangeSet;
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.change.Change;
-import java.util.List;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.DigestLayoutRecord;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadDigest;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.change.WriteDigest;
+import java.util.List;
 
 /**
  * What the digests of one table describe. The sequencer chooses it, and tells each writer once.
@@ -52,7 +52,8 @@ public record DigestLayout(List<Integer> columnIds, List<Integer> primaryKey, lo
 
   /** Returns the encoded {@link WriteDigest} of {@code write}, a change of {@code changeSet}. */
   public ByteString digestWrite(ChangeSet changeSet, Change.WriteRows write) {
-    int maxHashCount = Math.max(MIN_HASHES_PER_WRITE, HASHES_PER_COMMIT / changeSet.changes().size());
+    int maxHashCount =
+        Math.max(MIN_HASHES_PER_WRITE, HASHES_PER_COMMIT / changeSet.changes().size());
     return WriteDigest.create(write, columnIds, maxHashCount).toBytes();
   }
 

@@ -1,17 +1,15 @@
 package dev.lockstep.commit.request;
-import dev.lockstep.format.change.ReadHashes;
-import java.util.Optional;
-import dev.lockstep.format.change.TableRead;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.lockstep.format.filter.KeyHashes;
-import java.util.Map;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.Change;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadHashes;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.KeyHashes;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Computes a commit's digests on its writer, which has the decoded changes. The sequencer computes
@@ -36,7 +34,8 @@ public final class WriterDigester {
       SubmitRequest.ReadDigest.Builder digest = SubmitRequest.ReadDigest.newBuilder();
       DigestLayout layout = layoutsByTableId.get(read.target().tableId());
       if (layout != null && read.coversRows()) {
-        ReadHashes hashes = layout.digestRead(changeSet, read).getHashes(layout.getHashedColumnId());
+        ReadHashes hashes =
+            layout.digestRead(changeSet, read).getHashes(layout.getHashedColumnId());
         digest.setLayout(layout.fingerprint());
         Optional.ofNullable(hashes.values()).map(KeyHashes::toBytes).ifPresent(digest::setValues);
         Optional.ofNullable(hashes.keys()).map(KeyHashes::toBytes).ifPresent(digest::setKeys);

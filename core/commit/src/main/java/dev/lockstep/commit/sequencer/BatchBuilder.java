@@ -116,9 +116,7 @@ final class BatchBuilder {
         publisher.countBatches(), batch.getResolutions().size(), batch.isUrgent());
   }
 
-  /**
-   * Returns the future answer to {@code proposal}. After an exception the intent is still open.
-   */
+  /** Returns the future answer to {@code proposal}. After an exception the intent is still open. */
   CompletableFuture<SequencerResponse> decideProposal(OpenIntent intent, Proposal proposal) {
     if (!intent.startDeciding()) {
       return intent.isInBatch()

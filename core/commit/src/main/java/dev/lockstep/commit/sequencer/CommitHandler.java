@@ -1,9 +1,4 @@
 package dev.lockstep.commit.sequencer;
-import dev.lockstep.commit.sequencer.screen.Probe;
-import dev.lockstep.commit.sequencer.screen.DigestLayouts;
-import dev.lockstep.commit.sequencer.screen.RequestDigests;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.lockstep.commit.sequencer.screen.LoggedCommit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
@@ -12,14 +7,16 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import dev.lockstep.commit.request.DataPackUploader;
 import dev.lockstep.commit.request.Responses;
-import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.commit.request.ValidationLoop;
 import dev.lockstep.commit.runtime.Scheduler;
-import dev.lockstep.commit.sequencer.intent.IntentTable;
 import dev.lockstep.commit.sequencer.intent.OpenIntent;
+import dev.lockstep.commit.sequencer.screen.DigestLayouts;
 import dev.lockstep.commit.sequencer.screen.ExpectedReruns;
+import dev.lockstep.commit.sequencer.screen.LoggedCommit;
+import dev.lockstep.commit.sequencer.screen.Probe;
 import dev.lockstep.commit.sequencer.screen.PublishedScreen;
 import dev.lockstep.commit.sequencer.screen.PublishedScreen.Verdict;
+import dev.lockstep.commit.sequencer.screen.RequestDigests;
 import dev.lockstep.commit.sequencer.screen.Reservations;
 import dev.lockstep.commit.sequencer.screen.WriteLog;
 import dev.lockstep.common.ErrorCode;
@@ -41,8 +38,8 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,7 +167,10 @@ final class CommitHandler {
     try {
       probes =
           admitChanges(
-              Snapshot.open(nodeCache.getCachedOnlyReader(), published), changeSet, request, digests);
+              Snapshot.open(nodeCache.getCachedOnlyReader(), published),
+              changeSet,
+              request,
+              digests);
     } catch (NodeNotCachedException _) {
       // The lookups would fetch one table at a time.
       Snapshot snapshot = Snapshot.open(nodeCache, published);
@@ -182,7 +182,13 @@ final class CommitHandler {
       case Verdict.Clear(long version) ->
           request.getIsUploading()
               ? Responses.createScreened(version)
-              : submitCommit(intent, changeSet, probes, digests.describeWrites(Snapshot.open(nodeCache, published), changeSet), request, version);
+              : submitCommit(
+                  intent,
+                  changeSet,
+                  probes,
+                  digests.describeWrites(Snapshot.open(nodeCache, published), changeSet),
+                  request,
+                  version);
       case Verdict.Conflict(String message) -> submitConflict(intent, changeSet, request, message);
       case Verdict.Undecided undecided -> {
         reservations.recordRound(intent.getIntent(), changeSet, request.getValidatedVersion());
@@ -191,9 +197,7 @@ final class CommitHandler {
     };
   }
 
-  /**
-   * Throttles the first request of an attempt, and returns {@link RequestDigests#createProbes}.
-   */
+  /** Throttles the first request of an attempt, and returns {@link RequestDigests#createProbes}. */
   private @Nullable List<Probe> admitChanges(
       Snapshot published, ChangeSet changeSet, SubmitRequest request, RequestDigests digests) {
     if (!request.hasScreenedVersion()
@@ -220,7 +224,8 @@ final class CommitHandler {
     if (expectedReruns.removeConflict(changeSet)) {
       intent.markUrgent();
     }
-    SequencerResponse response = proposeCommit(intent, changeSet, probes, writes, request, screenedVersion);
+    SequencerResponse response =
+        proposeCommit(intent, changeSet, probes, writes, request, screenedVersion);
     if (response.hasNeedsValidation()) {
       // The commits that left it undecided have been published since, so they can prove a conflict.
       RootPointer published = RootPointer.fromBytes(response.getNeedsValidation());

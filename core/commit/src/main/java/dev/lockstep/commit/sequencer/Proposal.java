@@ -1,15 +1,13 @@
 package dev.lockstep.commit.sequencer;
-import dev.lockstep.commit.sequencer.screen.Probe;
-import dev.lockstep.commit.sequencer.screen.LoggedCommit;
 
 import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
-import dev.lockstep.commit.sequencer.screen.WriteLog;
+import dev.lockstep.commit.sequencer.screen.LoggedCommit;
+import dev.lockstep.commit.sequencer.screen.Probe;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.pack.PinnedNodes;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How a request asks the serial section to resolve an intent. */

@@ -1,6 +1,6 @@
 package dev.lockstep.commit.sequencer;
-import com.google.protobuf.UnsafeByteOperations;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.election.Candidate;
 import dev.lockstep.commit.election.ClusterPeers;
 import dev.lockstep.commit.election.Heartbeat;
@@ -122,7 +122,9 @@ public final class Sequencer implements SequencerService, AutoCloseable {
 
   @Override
   public byte[] handleRequest(byte[] encodedRequest) {
-    SequencerRequest request = Messages.parseWithoutCopying(SequencerRequest.parser(), UnsafeByteOperations.unsafeWrap(encodedRequest));
+    SequencerRequest request =
+        Messages.parseWithoutCopying(
+            SequencerRequest.parser(), UnsafeByteOperations.unsafeWrap(encodedRequest));
     if (request.hasSealedPacks()) {
       candidate.recordSequencerProgress();
       warmer.addPacks(request.getSealedPacks());

@@ -110,7 +110,8 @@ final class SerialSection {
   }
 
   private void retryDeferredSubmissions() {
-    if (queue.countSubmissions() == 0 || scheduler.hasElapsed(retriedAtNanos, DEFERRAL_POLL_INTERVAL)) {
+    if (queue.countSubmissions() == 0
+        || scheduler.hasElapsed(retriedAtNanos, DEFERRAL_POLL_INTERVAL)) {
       retriedAtNanos = scheduler.getNanos();
       queue.returnSubmissions(deferred);
       deferred.clear();

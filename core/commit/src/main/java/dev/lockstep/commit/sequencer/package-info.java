@@ -2,9 +2,10 @@
  * Orders commits, writes metadata packs and publishes them with one compare-and-swap.
  *
  * <p>An idle sequencer seals a batch at once, and a busy one at short intervals, with several packs
- * in flight. One thread applies all commits, and copies their entries as the writers encoded them. Maintenance has its own queue, which gets every other turn. A commit whose metadata
- * is not cached leaves the serial section, reads it, and queues again. A younger key cannot reserve
- * tables during another's reservation, or during a cooldown of three times its duration.
+ * in flight. One thread applies all commits, and copies their entries as the writers encoded them.
+ * Maintenance has its own queue, which gets every other turn. A commit whose metadata is not cached
+ * leaves the serial section, reads it, and queues again. A younger key cannot reserve tables during
+ * another's reservation, or during a cooldown of three times its duration.
  *
  * <p>Version times come from the median of the nodes' clocks, and a clock within 1 s of it counts
  * as right. A node's report names an instant of the sequencer's monotonic clock, so a delay does

@@ -1,5 +1,4 @@
 package dev.lockstep.format.change;
-import dev.lockstep.format.table.EncodedContents;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -16,6 +15,7 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EncodedContents;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
@@ -67,7 +67,12 @@ public sealed interface Change {
     return switch (this) {
       case WriteRows write -> new WriteRows(write.target(), contents, write.keyHashes());
       case Compact compact ->
-          new Compact(compact.target(), compact.snapshotVersion(), compact.removed(), contents, compact.positionStride());
+          new Compact(
+              compact.target(),
+              compact.snapshotVersion(),
+              compact.removed(),
+              contents,
+              compact.positionStride());
       case RestoreEntries(TableTarget target, List<FileEntry> entries, var index) ->
           new RestoreEntries(
               target,

@@ -1,29 +1,29 @@
 package dev.lockstep.format.change;
-import dev.lockstep.format.FeatureSet;
-import dev.lockstep.format.pack.MessageReader;
-import java.util.ArrayList;
-import dev.lockstep.format.table.EncodedContents;
-import dev.lockstep.format.table.EncodedContent;
-import java.util.List;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.ledger.ObjectRecord;
 import dev.lockstep.format.pack.CompactRefs;
 import dev.lockstep.format.pack.EvacuationPlan;
+import dev.lockstep.format.pack.MessageReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.SharedIndex;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

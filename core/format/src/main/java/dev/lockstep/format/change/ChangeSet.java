@@ -1,20 +1,15 @@
 package dev.lockstep.format.change;
-import dev.lockstep.format.table.EncodedContents;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.Messages;
-import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.ChangeProtos;
-import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.EncodedContents;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** All that one commit does and depends on. Rebasing it writes metadata only. */
@@ -117,7 +112,8 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
           .setPendingEpoch(pendingBase == null ? 0 : pendingBase.epoch())
           .setPendingVersion(pendingBase == null ? 0 : pendingBase.version())
           .setTarget(read.target().toProto())
-          .addAllPredicates(Lists.transform(read.predicates(), predicate -> predicate.toProto().toByteString()))
+          .addAllPredicates(
+              Lists.transform(read.predicates(), predicate -> predicate.toProto().toByteString()))
           .setReadsWrittenKeys(read.readsWrittenKeys());
     }
     readSet.definitions().forEach(read -> proto.addDefinitionReads(read.toProto()));

@@ -1,13 +1,13 @@
 package dev.lockstep.format.change;
+
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.proto.SchemaProtos;
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
-import java.util.List;
-
+import dev.lockstep.format.proto.SchemaProtos;
 import java.util.AbstractList;
+import java.util.List;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /** The predicates of a decoded read, which are themselves decoded on first use. Thread-safe. */
 final class EncodedPredicates extends AbstractList<RowPredicate> implements RandomAccess {

@@ -1,17 +1,14 @@
 package dev.lockstep.format.change;
+
+import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.pack.MessageReader;
 import dev.lockstep.format.pack.MessageWriter;
-
-import java.util.function.IntConsumer;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.proto.ChangeProtos;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +147,8 @@ final class HashAges {
       switch (message.readFieldNumber()) {
         case ChangeProtos.HashAges.HASHES_FIELD_NUMBER -> hashes = readIntegers(message);
         case ChangeProtos.HashAges.AGES_FIELD_NUMBER -> ages = readIntegers(message);
-        case ChangeProtos.HashAges.UNHASHED_AGE_FIELD_NUMBER -> unhashedAge = (int) message.readVarint();
+        case ChangeProtos.HashAges.UNHASHED_AGE_FIELD_NUMBER ->
+            unhashedAge = (int) message.readVarint();
         default -> message.skipValue();
       }
     }

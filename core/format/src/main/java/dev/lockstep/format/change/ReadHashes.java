@@ -1,6 +1,7 @@
 package dev.lockstep.format.change;
-import org.jspecify.annotations.Nullable;
+
 import dev.lockstep.format.filter.KeyHashes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes of a {@link ReadDigest}. A write whose own hashes of either kind are known and

@@ -1,17 +1,12 @@
 package dev.lockstep.format.change;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.TableChange;
-import org.jspecify.annotations.Nullable;
 
 /** A change that is kept in memory for the conflict checks of many commits. Thread-safe. */
 public final class RecordedChange {

@@ -1,21 +1,20 @@
 package dev.lockstep.format.change;
-import dev.lockstep.format.pack.MessageReader;
-import dev.lockstep.format.pack.MessageWriter;
 
-import java.util.function.IntConsumer;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.table.EntryContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,9 +140,12 @@ public final class WriteDigest {
     List<ByteString> ranges = new ArrayList<>(3);
     for (MessageReader message = MessageReader.copyOf(bytes); message.hasRemaining(); ) {
       switch (message.readFieldNumber()) {
-        case ChangeProtos.WriteDigest.KEYS_FIELD_NUMBER -> keys = HashAges.parse(message.readMessage());
-        case ChangeProtos.WriteDigest.COLUMN_ID_FIELD_NUMBER -> columnId = (int) message.readVarint();
-        case ChangeProtos.WriteDigest.VALUES_FIELD_NUMBER -> values = HashAges.parse(message.readMessage());
+        case ChangeProtos.WriteDigest.KEYS_FIELD_NUMBER ->
+            keys = HashAges.parse(message.readMessage());
+        case ChangeProtos.WriteDigest.COLUMN_ID_FIELD_NUMBER ->
+            columnId = (int) message.readVarint();
+        case ChangeProtos.WriteDigest.VALUES_FIELD_NUMBER ->
+            values = HashAges.parse(message.readMessage());
         case ChangeProtos.WriteDigest.BOUNDS_FIELD_NUMBER -> ranges.add(message.readBytes());
         default -> message.skipValue();
       }

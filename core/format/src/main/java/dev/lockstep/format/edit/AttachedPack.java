@@ -1,16 +1,13 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.FeatureSet;
-import dev.lockstep.format.table.EncodedContent;
-import dev.lockstep.format.table.EncodedContents;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.PackWriter;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,16 +2,8 @@ package dev.lockstep.format.edit;
 
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.NodeWriter;
-import dev.lockstep.format.root.CommitInfo;
-import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
-import dev.lockstep.format.root.RootManifest;
 import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.schema.Timestamps;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -67,11 +67,7 @@ final class CommitEditor {
   private @Nullable NodeRef branchIndex;
 
   CommitEditor(
-      PackWriter pack,
-      NodeReader source,
-      BatchState base,
-      long packVersion,
-      LedgerEditor ledger) {
+      PackWriter pack, NodeReader source, BatchState base, long packVersion, LedgerEditor ledger) {
     this.pack = pack;
     this.source = source;
     this.writer = pack.openScope(PackWriter.SHARED_SCOPE, source);

@@ -3,17 +3,12 @@ package dev.lockstep.format.edit;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
-import dev.lockstep.format.pack.CompactRefs;
-import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.schema.TableName;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.pack.PackId;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +14,7 @@ import dev.lockstep.format.ledger.LedgerEditor;
 import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackWriter;
 import dev.lockstep.format.root.CommitInfo;
 import dev.lockstep.format.root.Dataset;
@@ -30,18 +29,13 @@ import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.Timestamps;
 import dev.lockstep.format.table.Table;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -314,7 +308,8 @@ public final class HeadEditor {
     if (basePointer != null) {
       writer.supersede(basePointer.head());
     }
-    features = features.plus(basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures());
+    features =
+        features.plus(basePointer == null ? FeatureSet.NONE : basePointer.requiredFeatures());
     RootPointer pointer =
         new RootPointer(state.version(), state.root(), writer.write(Head.CODEC, head), features);
     return new SealedPack(

@@ -1,5 +1,4 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.tree.EncodedTree;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.pack.NodeEvacuator;
@@ -12,6 +11,7 @@ import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.tree.EncodedTree;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,13 +47,13 @@ final class NamespaceEditor {
 
   /** Returns the writer for nodes that the followers of {@code dataset} need. */
   NodeWriter getWriter(String dataset) {
-    return writersByDataset.computeIfAbsent(dataset, _ -> pack.openScope(Identifiers.normalize(dataset), source));
+    return writersByDataset.computeIfAbsent(
+        dataset, _ -> pack.openScope(Identifiers.normalize(dataset), source));
   }
 
   Optional<Dataset> findDataset(String name) {
     return datasetsByKey.computeIfAbsent(
-        Identifiers.normalize(name),
-        key -> datasets.find(Dataset.toKey(key)));
+        Identifiers.normalize(name), key -> datasets.find(Dataset.toKey(key)));
   }
 
   Dataset getDataset(String name) {
@@ -94,8 +94,7 @@ final class NamespaceEditor {
     if (edits != null && edits.containsKey(key)) {
       return edits.get(key);
     }
-    return findDataset(datasetName)
-        .flatMap(dataset -> getRelationTree(dataset).find(key));
+    return findDataset(datasetName).flatMap(dataset -> getRelationTree(dataset).find(key));
   }
 
   private EncodedTree<Relation> getRelationTree(Dataset dataset) {
@@ -169,8 +168,7 @@ final class NamespaceEditor {
       Dataset dataset = getDataset(datasetKey);
       putDataset(
           new Dataset(
-              dataset.name(),
-              getRelationTree(dataset).update(getWriter(datasetKey), edits)));
+              dataset.name(), getRelationTree(dataset).update(getWriter(datasetKey), edits)));
     }
   }
 

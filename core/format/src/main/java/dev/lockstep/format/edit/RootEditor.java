@@ -1,14 +1,13 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.pack.PackId;
-import dev.lockstep.format.table.LazyEntry;
-import dev.lockstep.format.ledger.ReferenceChange;
 
 import dev.lockstep.format.change.BranchChange;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.DefinitionRead;
 import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.ledger.ReferenceChange;
 import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
@@ -19,10 +18,10 @@ import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.LazyEntry;
 import dev.lockstep.format.table.Sequences;
 import dev.lockstep.format.table.SharedIndex;
 import dev.lockstep.format.table.TableEditor;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,13 +1,9 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.pack.NodeCache;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeBatch;
-import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.format.pack.PackTrailer;
 import dev.lockstep.format.pack.PackWriter;

@@ -1,10 +1,9 @@
 package dev.lockstep.format.filter;
-import dev.lockstep.format.pack.MessageWriter;
-import dev.lockstep.format.pack.MessageReader;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.Messages;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.TableProtos;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,10 +1,9 @@
 package dev.lockstep.format.ledger;
-import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.format.table.LazyEntry;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.FileReference;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.LazyEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +23,8 @@ public record ReferenceChange(ByteString key, long firstVersion, String objectKe
 
     public void addReference(String objectKey, long firstVersion, int delta) {
       if (!FileLocation.isImported(objectKey)) {
-        deltas.computeIfAbsent(new ObjectName(firstVersion, objectKey), _ -> new int[1])[0] += delta;
+        deltas.computeIfAbsent(new ObjectName(firstVersion, objectKey), _ -> new int[1])[0] +=
+            delta;
       }
     }
 

@@ -4,8 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import dev.lockstep.format.Messages;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 
@@ -64,7 +62,8 @@ public final class CompactRefs {
 
   static List<NodeRef> readRefs(MessageReader input) {
     ImmutableList.Builder<NodeRef> refs =
-        ImmutableList.builderWithExpectedSize((input.getEnd() - input.getPosition()) / MIN_REF_BYTES);
+        ImmutableList.builderWithExpectedSize(
+            (input.getEnd() - input.getPosition()) / MIN_REF_BYTES);
     for (PackId previous = INITIAL_PACK; input.hasRemaining(); ) {
       NodeRef ref = readRef(input, previous);
       refs.add(ref);

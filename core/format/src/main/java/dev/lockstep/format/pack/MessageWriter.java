@@ -1,9 +1,9 @@
 package dev.lockstep.format.pack;
-import java.nio.charset.StandardCharsets;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 

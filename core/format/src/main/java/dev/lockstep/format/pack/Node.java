@@ -1,13 +1,12 @@
 package dev.lockstep.format.pack;
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.lockstep.format.Checksums;
-import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.PackProtos;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,8 @@ public final class Node {
 
   private static Node create(List<NodeRef> children, ByteString payload) {
     int payloadBytes = payload.size();
-    MessageWriter message = new MessageWriter(payloadBytes + (children.size() + 1) * MAX_HEADER_BYTES);
+    MessageWriter message =
+        new MessageWriter(payloadBytes + (children.size() + 1) * MAX_HEADER_BYTES);
     writeChildren(message, children);
     byte[] bytes = message.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload).toByteArray();
     Node node = new Node(bytes, 0, bytes.length);
@@ -145,8 +145,7 @@ public final class Node {
     int end = start + length;
     return hasChildren()
         && array[end - 1] == 0
-        && WireFormat.getTagFieldNumber(array[end - 2])
-            == PackProtos.Node.PAYLOAD_FIELD_NUMBER
+        && WireFormat.getTagFieldNumber(array[end - 2]) == PackProtos.Node.PAYLOAD_FIELD_NUMBER
         && getPayload().isEmpty();
   }
 

@@ -16,12 +16,11 @@ import org.jspecify.annotations.Nullable;
  * entries need no invalidation. Thread-safe.
  *
  * <p>New nodes arrive as bytes, in {@link RecentSegments}, and nearly all are superseded there
- * within seconds. A node gets an object when it is read, or outlives its segment. If it is superseded
- * after that, it soon moves to a {@link NodeRing}, where it cannot evict the long-lived nodes of quiet
- * tables. The nodes that the next commit to a table
- * reads are resident: neither grouped entries and the leaves of indexes, which grow with the
- * history and with the backlog of compaction, nor the reads of queries evict them. See
- * journal/sequencer-overload.md.
+ * within seconds. A node gets an object when it is read, or outlives its segment. If it is
+ * superseded after that, it soon moves to a {@link NodeRing}, where it cannot evict the long-lived
+ * nodes of quiet tables. The nodes that the next commit to a table reads are resident: neither
+ * grouped entries and the leaves of indexes, which grow with the history and with the backlog of
+ * compaction, nor the reads of queries evict them. See journal/sequencer-overload.md.
  */
 public final class NodeCache implements NodeReader {
   /** Above a schema or a file entry of an ordinary table, and below most leaves of an index. */

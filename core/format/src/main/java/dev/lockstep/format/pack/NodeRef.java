@@ -1,13 +1,11 @@
 package dev.lockstep.format.pack;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.Checksums;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

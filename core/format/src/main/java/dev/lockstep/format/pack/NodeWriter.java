@@ -1,4 +1,5 @@
 package dev.lockstep.format.pack;
+
 import java.util.List;
 
 /** Appends nodes to a pack that is being built, and reads them back along with stored ones. */

@@ -204,7 +204,8 @@ public final class PackWriter {
   }
 
   private NodeRef appendDecoded(StoredObject object, Scope scope, Node node) {
-    NodeRef ref = appendBytes(object, scope, node.array, node.start, node.length, node.getChildren());
+    NodeRef ref =
+        appendBytes(object, scope, node.array, node.start, node.length, node.getChildren());
     decodedNodes.put(ref, node);
     return ref;
   }
@@ -286,7 +287,8 @@ public final class PackWriter {
         (name, scope) ->
             batches.put(
                 name,
-                new NodeBatch(segments.get(scope.index), Map.of(), supersededRefs.get(scope.index))));
+                new NodeBatch(
+                    segments.get(scope.index), Map.of(), supersededRefs.get(scope.index))));
     return batches;
   }
 }

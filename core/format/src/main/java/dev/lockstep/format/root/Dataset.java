@@ -1,13 +1,13 @@
 package dev.lockstep.format.root;
-import dev.lockstep.format.tree.EncodedTree;
-import dev.lockstep.format.pack.NodeReader;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.pack.NodeCodec;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.RootProtos;
 import dev.lockstep.format.schema.Identifiers;
+import dev.lockstep.format.tree.EncodedTree;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.util.Iterator;

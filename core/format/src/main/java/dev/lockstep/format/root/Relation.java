@@ -1,5 +1,4 @@
 package dev.lockstep.format.root;
-import dev.lockstep.format.tree.EncodedTree;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
@@ -10,6 +9,7 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.ViewSignature;
+import dev.lockstep.format.tree.EncodedTree;
 import dev.lockstep.format.tree.Tree;
 import dev.lockstep.format.tree.TreeType;
 import java.util.List;

@@ -1,7 +1,4 @@
 package dev.lockstep.format.root;
-import dev.lockstep.format.tree.EncodedTree;
-import java.util.HashMap;
-import dev.lockstep.format.table.TableManifest;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -13,8 +10,11 @@ import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableManifest;
+import dev.lockstep.format.tree.EncodedTree;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

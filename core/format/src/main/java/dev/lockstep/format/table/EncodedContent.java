@@ -1,7 +1,5 @@
 package dev.lockstep.format.table;
-import dev.lockstep.format.data.StagingPrefix;
 
-import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lockstep.format.proto.TableProtos.DataFile.BLOCK_CHECKSUMS_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.DataFile.BOUNDS_FIELD_NUMBER;
@@ -18,9 +16,11 @@ import static dev.lockstep.format.proto.TableProtos.EntryContent.ROWS_FIELD_NUMB
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.MessageReader;
 import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.proto.TableProtos;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,8 @@ public final class EncodedContent {
   public static EncodedContent parse(MessageReader message) {
     int kind = message.hasRemaining() ? message.readFieldNumber() : 0;
     return switch (kind) {
-      case ROWS_FIELD_NUMBER, EQUALITY_DELETE_FIELD_NUMBER -> parseFile(kind, message.readMessage());
+      case ROWS_FIELD_NUMBER, EQUALITY_DELETE_FIELD_NUMBER ->
+          parseFile(kind, message.readMessage());
       case PREDICATE_DELETE_FIELD_NUMBER -> {
         int start = message.skipDelimited();
         yield new EncodedContent(

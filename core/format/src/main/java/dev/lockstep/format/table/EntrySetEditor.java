@@ -1,17 +1,15 @@
 package dev.lockstep.format.table;
-import dev.lockstep.format.pack.MessageWriter;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.pack.Node;
-import dev.lockstep.format.pack.NodeCodec;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +102,10 @@ final class EntrySetEditor {
             .toList();
     TableManifest.FILE_INDEX.prefetch(writer, storedIndex, indexKeys);
     for (ByteString key : indexKeys) {
-      TableManifest.FILE_INDEX.find(writer, storedIndex, key).map(LazyEntry::of).ifPresent(removed::add);
+      TableManifest.FILE_INDEX
+          .find(writer, storedIndex, key)
+          .map(LazyEntry::of)
+          .ifPresent(removed::add);
       indexEdits.put(key, Optional.empty());
     }
     return removed;

@@ -22,7 +22,7 @@ public sealed interface LazyEntry {
   }
 
   /** The result is valid as long as {@code node} is. */
-  static LazyEntry parse(Node node) {
+  static Stored parse(Node node) {
     long id = 0;
     long sequenceOffset = 0;
     long positionOffset = 0;
@@ -54,7 +54,11 @@ public sealed interface LazyEntry {
 
   /** Writes the fields that {@link FileEntry#toProto} gives the entry of a user's commit. */
   static void writeUserEntry(
-      MessageWriter message, long id, long objectVersion, EncodedContent content, long epochSecond) {
+      MessageWriter message,
+      long id,
+      long objectVersion,
+      EncodedContent content,
+      long epochSecond) {
     int valueStart =
         message
             .writeUnsigned(ID_FIELD_NUMBER, id)

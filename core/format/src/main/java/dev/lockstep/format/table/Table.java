@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.Filter;
@@ -185,6 +186,34 @@ public final class Table {
   public long estimatePredicateBytes() {
     return FileEntry.sumPredicateBytes(
         listEntries(summary -> summary.deleteCount() > 0, FileEntry::isDelete, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Returns the number of deletes. {@code countsByNode} keeps those of the groups and the index, so
+   * that a repeated call costs little even with a long backlog.
+   */
+  public long countDeletes(Map<NodeRef, Long> countsByNode) {
+    long count = countDeletesAmong(manifest.recentEntries());
+    for (NodeRef node :
+        Iterables.concat(
+            manifest.groups(), Optional.ofNullable(manifest.index()).stream().toList())) {
+      Long known = countsByNode.get(node);
+      if (known == null) {
+        known =
+            node.equals(manifest.index())
+                ? TableManifest.FILE_INDEX.findSummary(reader, node).orElseThrow().deleteCount()
+                : countDeletesAmong(reader.readNode(node).getChildren());
+        countsByNode.put(node, known);
+      }
+      count += known;
+    }
+    return count;
+  }
+
+  private long countDeletesAmong(List<NodeRef> entries) {
+    return reader.readNodes(entries).stream()
+        .filter(node -> LazyEntry.parse(node).content().isDelete())
+        .count();
   }
 
   /**

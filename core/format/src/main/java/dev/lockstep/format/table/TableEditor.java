@@ -1,19 +1,18 @@
 package dev.lockstep.format.table;
-import dev.lockstep.format.pack.MessageWriter;
 
-import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.pack.MessageWriter;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

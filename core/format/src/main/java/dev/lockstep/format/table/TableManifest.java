@@ -1,7 +1,4 @@
 package dev.lockstep.format.table;
-import dev.lockstep.format.pack.MessageReader;
-import dev.lockstep.format.pack.Node;
-import dev.lockstep.format.pack.NodeReader;
 
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
@@ -22,8 +19,11 @@ import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.pack.MessageReader;
 import dev.lockstep.format.pack.MessageWriter;
+import dev.lockstep.format.pack.Node;
 import dev.lockstep.format.pack.NodeCodec;
+import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.proto.SchemaProtos;
 import dev.lockstep.format.proto.TableProtos;

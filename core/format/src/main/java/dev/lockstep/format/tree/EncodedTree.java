@@ -162,7 +162,9 @@ public final class EncodedTree<V> {
 
     V decodeValue(int index) {
       V value = values.get(index);
-      return value != null ? value : decodeValue(index, children.listIterator(getChildIndex(index)));
+      return value != null
+          ? value
+          : decodeValue(index, children.listIterator(getChildIndex(index)));
     }
 
     private V decodeValue(int index, ListIterator<NodeRef> cursor) {

@@ -1,47 +1,47 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.root.Head;
-import dev.lockstep.format.table.FileEntry;
-import dev.lockstep.format.table.PartialAggregate;
-import dev.lockstep.format.filter.ColumnBounds;
-import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.filter.Filter;
-import java.time.Instant;
-import dev.lockstep.format.change.Change;
-import com.google.protobuf.ByteString;
-import java.util.Objects;
-import dev.lockstep.format.filter.Bounds;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.root.Dataset;
-import dev.lockstep.format.TestWarehouse;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.filter.Value;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.root.Relation;
-import dev.lockstep.format.data.DataPack;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.pack.NodeReader;
-import java.util.Map;
-import dev.lockstep.format.filter.RowPredicate;
-import java.util.stream.Stream;
-import dev.lockstep.format.table.FileLocation;
-import dev.lockstep.format.change.ReadSet;
-import java.util.Optional;
-import dev.lockstep.format.ledger.ObjectLedger;
-import java.util.ArrayList;
-import dev.lockstep.format.table.TableChange;
-import java.util.List;
-import dev.lockstep.format.schema.TableName;
-import dev.lockstep.format.data.StagingPrefix;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.table.Table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.lockstep.format.TestWarehouse;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.data.StagingPrefix;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
+import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.ledger.ObjectLedger;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.root.Head;
+import dev.lockstep.format.root.Relation;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.format.table.PartialAggregate;
+import dev.lockstep.format.table.Table;
+import dev.lockstep.format.table.TableChange;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -122,7 +122,8 @@ class EditorCompatibilityTest {
     String dataset = table.name().dataset();
     return switch (random.nextInt(40)) {
       case 0 ->
-          new Change.PutView(new TableName(dataset, "T" + random.nextInt(9) + "v"), "SELECT 1", true);
+          new Change.PutView(
+              new TableName(dataset, "T" + random.nextInt(9) + "v"), "SELECT 1", true);
       case 1 -> new Change.MovePosition(dataset, "stream" + random.nextLong(), null, 1L);
       case 2 -> warehouse.createWrite(new TableTarget(table.name(), 7, 1), 1);
       default ->

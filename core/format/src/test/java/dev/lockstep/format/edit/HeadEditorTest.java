@@ -79,7 +79,11 @@ class HeadEditorTest {
     SealedPack pack = warehouse.publish(editor.seal());
 
     assertThat(tables)
-        .map(table -> listEntries(table).stream().map(entry -> entry.getAddedVersion() - baseVersion).toList())
+        .map(
+            table ->
+                listEntries(table).stream()
+                    .map(entry -> entry.getAddedVersion() - baseVersion)
+                    .toList())
         .containsExactly(List.of(1L, 1L), List.of(), List.of(2L, 2L), List.of(3L, 3L), List.of());
     assertThat(pack.getPointer().version()).isEqualTo(baseVersion + 3);
     assertThat(pack.getChangedDatasets()).containsOnlyKeys("d0", "d2", "d3");

@@ -43,7 +43,9 @@ class CompactRefsTest {
           new PackId(random.nextBoolean(), EPOCHS[random.nextInt(EPOCHS.length)], sequence);
       int length = random.nextInt(1, 1_000);
       List<NodeRef> children = refs.subList(0, Math.min(refs.size(), random.nextInt(3)));
-      refs.add(NodeRef.create(pack, random.nextInt(Integer.MAX_VALUE), length, random.nextInt(), children));
+      refs.add(
+          NodeRef.create(
+              pack, random.nextInt(Integer.MAX_VALUE), length, random.nextInt(), children));
       Collections.shuffle(refs, random);
     }
     return refs;

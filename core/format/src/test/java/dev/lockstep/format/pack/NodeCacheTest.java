@@ -1,9 +1,9 @@
 package dev.lockstep.format.pack;
-import dev.lockstep.format.Checksums;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.Checksums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,8 @@
 package dev.lockstep.maintenance.throttle;
-import com.google.common.collect.Lists;
-import java.util.function.Predicate;
-import dev.lockstep.format.table.EncodedContents;
-import dev.lockstep.format.table.EncodedContent;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import dev.lockstep.commit.sequencer.WriteThrottle;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -11,7 +10,10 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.Table;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Refuses writes to a table whose compaction is so far behind that its queries would suffer. A
@@ -39,6 +42,12 @@ public final class BacklogThrottle implements WriteThrottle {
   private static final int MAX_SMALL_CONTENT_BYTES = 1 << 10;
 
   static final EntryContent TRUNCATION = new EntryContent.PredicateDelete(RowPredicate.ALL_ROWS);
+
+  private static final int MAX_COUNTED_NODES = 100_000;
+
+  /** Counting anew for each refused write would take the cores that end the overload. */
+  private final Cache<NodeRef, Long> deleteCounts =
+      CacheBuilder.newBuilder().maximumSize(MAX_COUNTED_NODES).build();
 
   @Override
   public void checkWrite(Snapshot snapshot, ChangeSet changeSet) {
@@ -107,12 +116,12 @@ public final class BacklogThrottle implements WriteThrottle {
     }
   }
 
-  private static void checkBacklog(Table table, Change.WriteRows write) {
+  private void checkBacklog(Table table, Change.WriteRows write) {
     checkPredicateBytes(table, write);
     if (table.getBacklog() <= MAX_BACKLOG) {
       return;
     }
-    long deleteCount = table.findSummary().orElseThrow().deleteCount();
+    long deleteCount = table.countDeletes(deleteCounts.asMap());
     if (deleteCount > MAX_PENDING_DELETES
         && write.contents().stream().anyMatch(EntryContent::isDelete)) {
       throw new LockstepException(

@@ -138,7 +138,8 @@ final class SequencerLoad {
     double weightSum = IntStream.rangeClosed(1, datasetCount).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= datasetCount; rank++) {
       SyntheticDataset dataset =
-          new SyntheticDataset(rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)), FILE_BYTES);
+          new SyntheticDataset(
+              rank, (int) Math.max(1, Math.round(writerCount / weightSum / rank)), FILE_BYTES);
       SCHEDULER.execute(
           () -> {
             SCHEDULER.sleep(
@@ -176,7 +177,8 @@ final class SequencerLoad {
     }
   }
 
-  private void commitCompaction(SyntheticDataset dataset, Function<DataPack, ChangeSet> compaction) {
+  private void commitCompaction(
+      SyntheticDataset dataset, Function<DataPack, ChangeSet> compaction) {
     OptionalLong version = commitChanges(compaction);
     while (version.isEmpty()) {
       SCHEDULER.sleep(COMMIT_INTERVAL);

@@ -131,7 +131,8 @@ class BusyFollowerTest {
     blockingNode.complete(requireNonNull(pack.getNodes().listNodes().get(ref)));
 
     assertThat(feed.join(TIMEOUT)).isTrue();
-    assertThat(pack.getNodes().listNodes().keySet()).allMatch(added -> cache.findCached(added) != null);
+    assertThat(pack.getNodes().listNodes().keySet())
+        .allMatch(added -> cache.findCached(added) != null);
   }
 
   private Thread startBlockedWriter(Thread.Builder builder, NodeBatch batch)

@@ -151,7 +151,9 @@ class FanOutTest {
     SealedPack first = HeadEditor.createWarehouse(1, Instant.EPOCH);
     HeadEditor editor =
         HeadEditor.open(
-            refs -> refs.stream().map(first.getNodes().listNodes()::get).toList(), first.getPointer(), 1);
+            refs -> refs.stream().map(first.getNodes().listNodes()::get).toList(),
+            first.getPointer(),
+            1);
     editor.apply(ChangeSet.of(new Change.CreateDataset("fleet")), "key", Instant.EPOCH);
     return editor.seal();
   }

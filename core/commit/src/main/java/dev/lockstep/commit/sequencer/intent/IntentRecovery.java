@@ -1,5 +1,4 @@
 package dev.lockstep.commit.sequencer.intent;
-import dev.lockstep.commit.request.WriterDigester;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.intent.ChangeSetSignatures;
@@ -10,6 +9,7 @@ import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.request.DataPackState;
 import dev.lockstep.commit.request.ValidationLoop;
+import dev.lockstep.commit.request.WriterDigester;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.sequencer.SequencerContext;
 import dev.lockstep.commit.sequencer.TermFence;
@@ -179,7 +179,8 @@ public final class IntentRecovery {
       Intent intent, AttemptReference attempt, ByteString signed) {
     ChangeSetSignatures.verifySignature(signed, intent);
     ChangeSet changeSet = ChangeSet.fromBytes(signed);
-    return new ValidationLoop(sequencer, new WriterDigester(), context.nodeCache(), context.scheduler())
+    return new ValidationLoop(
+            sequencer, new WriterDigester(), context.nodeCache(), context.scheduler())
         .submitChanges(
             attempt,
             changeSet,

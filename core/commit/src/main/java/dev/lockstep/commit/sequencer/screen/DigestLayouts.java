@@ -1,18 +1,19 @@
 package dev.lockstep.commit.sequencer.screen;
-import java.util.Set;
-import java.util.Optional;
+
+import dev.lockstep.commit.request.DigestLayout;
+import dev.lockstep.format.change.ReadDigest;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.schema.TypeKind;
 import dev.lockstep.format.table.Table;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.change.ReadDigest;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.schema.Column;
-import dev.lockstep.commit.request.DigestLayout;
-import dev.lockstep.format.root.Snapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the columns of each table that later reads will probably use. Thread-safe. */
 public final class DigestLayouts {
@@ -53,8 +54,7 @@ public final class DigestLayouts {
         selectFirstIds(
             schema.hasPrimaryKey()
                 ? List.of(schema.primaryKey())
-                : List.of(
-                    schema.clustering(), List.of(schema.columns().getFirst().id()), timeIds)),
+                : List.of(schema.clustering(), List.of(schema.columns().getFirst().id()), timeIds)),
         schema.primaryKey());
   }
 

@@ -1,21 +1,21 @@
 package dev.lockstep.commit.sequencer.screen;
-import dev.lockstep.format.change.RecordedChange;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.lockstep.commit.request.ScreenHints;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.commit.conflict.IndexWriter;
-import java.util.ArrayList;
-import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.change.WriteDigest;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.change.ChangeSet;
-import com.google.protobuf.ByteString;
-import dev.lockstep.format.change.Change;
-import java.util.stream.IntStream;
-import java.util.List;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.lockstep.commit.conflict.IndexWriter;
+import dev.lockstep.commit.request.ScreenHints;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.RecordedChange;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.change.WriteDigest;
+import dev.lockstep.format.filter.KeyHashes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row writes of one commit in the {@link WriteLog}. Few are ever compared, so it is a handful
@@ -59,7 +59,10 @@ public final class LoggedCommit {
 
   /** {@code writeDigests} has an encoded {@link WriteDigest} for each write. */
   LoggedCommit(
-      ChangeSet changeSet, ByteString encodedChanges, List<ByteString> writeDigests, ScreenHints hints) {
+      ChangeSet changeSet,
+      ByteString encodedChanges,
+      List<ByteString> writeDigests,
+      ScreenHints hints) {
     List<Change.WriteRows> writes = changeSet.listWrites();
     this.tableIds = new long[writes.size()];
     this.hashedColumnIds = new int[writes.size()];

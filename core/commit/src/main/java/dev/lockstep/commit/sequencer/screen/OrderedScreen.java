@@ -1,17 +1,12 @@
 package dev.lockstep.commit.sequencer.screen;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import dev.lockstep.commit.sequencer.Proposal;
 import dev.lockstep.format.change.ChangeSource;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.root.Snapshot;
-import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Checks the reads of one commit against all that precede it since its {@link PublishedScreen}.
- */
+/** Checks the reads of one commit against all that precede it since its {@link PublishedScreen}. */
 public final class OrderedScreen {
   /** Metadata cannot rule out a conflict. */
   public static final class UndecidedException extends RuntimeException {
@@ -26,7 +21,8 @@ public final class OrderedScreen {
   private OrderedScreen() {}
 
   /**
-   * @param previous the version just before the commit
+   * {@code previous} is the version just before the commit.
+   *
    * @throws UndecidedException unless no read conflicts
    */
   public static void checkReads(Proposal.Commit commit, WriteLog writeLog, Snapshot previous) {
@@ -35,7 +31,8 @@ public final class OrderedScreen {
         commit.probes() == null
             ? Probe.createForPresentTables(commit.changeSet(), previous)
             : commit.probes()) {
-      List<RecordedChange> changes = listChanges(probe, writeLog, previous, commit.screenedVersion());
+      List<RecordedChange> changes =
+          listChanges(probe, writeLog, previous, commit.screenedVersion());
       remainingCost -= probe.estimateCost(changes);
       if (remainingCost < 0 || !probe.findConflictCandidates(changes).isEmpty()) {
         throw new UndecidedException();

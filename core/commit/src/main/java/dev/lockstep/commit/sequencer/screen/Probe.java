@@ -1,20 +1,21 @@
 package dev.lockstep.commit.sequencer.screen;
+
+import dev.lockstep.commit.request.DigestLayout;
+import dev.lockstep.commit.request.ScreenHints;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ConflictScreen;
+import dev.lockstep.format.change.ReadDigest;
 import dev.lockstep.format.change.ReadHashes;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
-import dev.lockstep.commit.request.ScreenHints;
-import dev.lockstep.format.change.ConflictScreen;
-import dev.lockstep.format.change.ReadDigest;
-import java.util.ArrayList;
 import dev.lockstep.format.filter.KeyHashes;
-import dev.lockstep.format.table.TableChange;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.commit.request.DigestLayout;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.RowPredicate;
+import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.table.TableChange;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read, with all that comparing it with a write needs. Its hashes rule out nearly all writes, so

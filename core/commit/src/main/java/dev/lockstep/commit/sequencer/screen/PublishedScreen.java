@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.lockstep.commit.conflict.ConflictIndex;
 import dev.lockstep.commit.conflict.ConflictIndex.Candidates;
 import dev.lockstep.commit.request.CandidateLoader;
-import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.commit.runtime.ConcurrencyLimiter;
 import dev.lockstep.commit.runtime.Deadline;
 import dev.lockstep.commit.runtime.Scheduler;

@@ -1,21 +1,21 @@
 package dev.lockstep.commit.sequencer.screen;
-import dev.lockstep.format.change.ReadHashes;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.commit.request.ScreenHints;
-import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import dev.lockstep.format.filter.KeyHashes;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.commit.request.DigestLayout;
-import dev.lockstep.format.root.Snapshot;
-import dev.lockstep.format.change.Change;
-import java.util.List;
 
+import com.google.protobuf.ByteString;
 import dev.lockstep.commit.proto.CommitProtos.DigestLayoutRecord;
 import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
+import dev.lockstep.commit.request.DigestLayout;
+import dev.lockstep.commit.request.ScreenHints;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadHashes;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.filter.KeyHashes;
+import dev.lockstep.format.root.Snapshot;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The digests of one submit: the writer's, if it has used the current layout, and otherwise
@@ -46,7 +46,8 @@ public final class RequestDigests {
         return null;
       }
       if (read.coversRows()) {
-        Probe probe = new Probe(changeSet, read, layout, hints, findReadHashes(index, read, layout));
+        Probe probe =
+            new Probe(changeSet, read, layout, hints, findReadHashes(index, read, layout));
         if (probe.getHashes().values() == null) {
           layouts.adaptLayout(layout, probe.getDigest());
         }

@@ -1,26 +1,26 @@
 package dev.lockstep.commit.sequencer.screen;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collection;
+
 import com.google.common.primitives.Longs;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.change.ReadHashes;
 import dev.lockstep.format.change.RecordedChange;
-import dev.lockstep.common.MonotonicClock;
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
-import dev.lockstep.format.schema.Identifiers;
-import java.util.ArrayDeque;
-import java.util.TreeMap;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Queue;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.KeyHashes;
-import java.util.Map;
+import dev.lockstep.format.schema.Identifiers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row writes of the last seconds, unpublished ones included. The {@link OrderedScreen} checks
@@ -114,7 +114,7 @@ public final class WriteLog {
 
   /** Ascending keys have ascending buckets. */
   private int getBucket(int chainKey) {
-    return (int) (((long) chainKey - Integer.MIN_VALUE) * lastVersions.length() >>> Integer.SIZE);
+    return (int) ((((long) chainKey - Integer.MIN_VALUE) * lastVersions.length()) >>> Integer.SIZE);
   }
 
   public void addCommit(long version, LoggedCommit commit) {
@@ -148,7 +148,8 @@ public final class WriteLog {
       commit.previousTableVersions[index] = tables[index].last;
     }
     for (int index = 0; index < commit.chainKeys.length; index++) {
-      commit.previousChainVersions[index] = lastVersions.getPlain(getBucket(commit.chainKeys[index]));
+      commit.previousChainVersions[index] =
+          lastVersions.getPlain(getBucket(commit.chainKeys[index]));
     }
     heapBytes.addAndGet(commit.getHeapBytes());
     commitsByVersion.put(commit.version, commit);
@@ -172,7 +173,9 @@ public final class WriteLog {
           hashes == null
               ? followTable(target.tableId(), table.last, version)
               : followHashes(hashDataset(target), hashes, version)) {
-        for (int index = 0; commit.version <= maxVersion && index < commit.tableIds.length; index++) {
+        for (int index = 0;
+            commit.version <= maxVersion && index < commit.tableIds.length;
+            index++) {
           if (commit.tableIds[index] == target.tableId() && commit.mayConflict(index, probe)) {
             changes.add(commit.getChange(index, heapBytes::addAndGet));
           }
@@ -197,7 +200,8 @@ public final class WriteLog {
     return found.reversed();
   }
 
-  private Collection<LoggedCommit> followHashes(int datasetHash, KeyHashes hashes, long baseVersion) {
+  private Collection<LoggedCommit> followHashes(
+      int datasetHash, KeyHashes hashes, long baseVersion) {
     NavigableMap<Long, LoggedCommit> found = new TreeMap<>();
     for (int hashIndex = 0; hashIndex < hashes.countHashes(); hashIndex++) {
       int chainKey = getChainKey(datasetHash, hashes.getHash(hashIndex));

@@ -1,42 +1,40 @@
 package dev.lockstep.commit.sequencer.screen;
-import dev.lockstep.format.change.ReadSet;
-import dev.lockstep.format.table.DataFile;
-import dev.lockstep.format.filter.Bounds;
-import dev.lockstep.commit.request.ScreenHints;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.format.table.FileLocation;
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Random;
-import dev.lockstep.format.filter.ColumnBounds;
-import java.util.stream.Stream;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.commit.request.DigestLayout;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.lockstep.commit.request.DigestLayout;
+import dev.lockstep.commit.request.ScreenHints;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ReadDigest;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.ReadSet;
 import dev.lockstep.format.change.RecordedChange;
 import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.WriteDigest;
-import dev.lockstep.format.change.WriteHashes;
 import dev.lockstep.format.data.DataPack;
+import dev.lockstep.format.filter.Bounds;
+import dev.lockstep.format.filter.ColumnBounds;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.EntryContent;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.TableChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteLogTest {
   private static final TableRead READ =
@@ -146,7 +144,8 @@ class WriteLogTest {
       for (Change.WriteRows write : changeSet.listWrites()) {
         digests.add(layout.digestWrite(changeSet, write));
         history.add(
-            new Written(version, write.target().tableId(), WriteDigest.fromBytes(digests.getLast())));
+            new Written(
+                version, write.target().tableId(), WriteDigest.fromBytes(digests.getLast())));
       }
       chained.addCommit(
           version, new LoggedCommit(changeSet, changeSet.toBytes(), digests, ScreenHints.NONE));
@@ -155,7 +154,9 @@ class WriteLogTest {
       boolean readsKeys = random.nextBoolean();
       TableRead read =
           new TableRead(
-              own.target(), readsKeys ? List.of() : List.of(selectValue(random.nextInt(40))), readsKeys);
+              own.target(),
+              readsKeys ? List.of() : List.of(selectValue(random.nextInt(40))),
+              readsKeys);
       Probe probe =
           new Probe(ChangeSet.of(own), read, drawLayout(random, version), ScreenHints.NONE, null);
       long baseVersion = Math.max(0, version - random.nextInt(30));
@@ -167,7 +168,9 @@ class WriteLogTest {
           .containsExactlyElementsOf(
               history.stream()
                   .filter(write -> write.version > Math.max(baseVersion, lookup.startVersion()))
-                  .filter(write -> write.version <= maxVersion && write.tableId == own.target().tableId())
+                  .filter(
+                      write ->
+                          write.version <= maxVersion && write.tableId == own.target().tableId())
                   .filter(write -> write.digest.findCandidateAge(probe.getDigest()).isPresent())
                   .map(Written::version)
                   .toList());
@@ -198,9 +201,12 @@ class WriteLogTest {
             List.of(),
             new Bounds(Map.of(1, column, 2, column)));
     return new Change.WriteRows(
-        TestCommits.getTarget(random.nextInt(2) + random.nextInt(2) * TestCommits.TABLES_PER_DATASET),
+        TestCommits.getTarget(
+            random.nextInt(2) + random.nextInt(2) * TestCommits.TABLES_PER_DATASET),
         List.of(new EntryContent.Rows(file)),
-        random.nextInt(40) == 0 ? null : KeyHashes.of(random.ints(3, 0, 10).map(key -> key * 0x9E3779B9)).orElseThrow());
+        random.nextInt(40) == 0
+            ? null
+            : KeyHashes.of(random.ints(3, 0, 10).map(key -> key * 0x9E3779B9)).orElseThrow());
   }
 
   private static RowPredicate selectValue(long value) {
