@@ -27,6 +27,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 ## Commits
 
 - [commit-protocol](commit-protocol.md): Many writers through one root pointer
+- [hot-rows](hot-rows.md): Concurrent updates of one row, and small DML without DuckDB
 - [commit-latency](commit-latency.md): The steps that a commit waits for
 - [embedded-files](embedded-files.md): One object for a batch's data and metadata
 - [commit-throughput](commit-throughput.md): Writing manifests on several threads
@@ -59,6 +60,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 ## Loading and exporting
 
+- [iceberg-import](iceberg-import.md): Making a table equal an Iceberg snapshot, without a copy
 - [ingest-cost](ingest-cost.md): The CPU time and allocation of a commit
 - [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
 - [row-cost](row-cost.md): The CPU time of a row, from the socket to the sealed file

@@ -44,6 +44,7 @@ abstract class SparkTestBase {
             .master("local[2]")
             .config("spark.driver.host", "127.0.0.1")
             .config("spark.driver.bindAddress", "127.0.0.1")
+            .config("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions")
             .config("spark.ui.enabled", false)
             .config("spark.log.level", "WARN")
             .config("spark.sql.warehouse.dir", directory.toString())
