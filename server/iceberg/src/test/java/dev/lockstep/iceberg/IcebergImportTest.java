@@ -161,6 +161,29 @@ class IcebergImportTest {
   }
 
   @Test
+  void readsDroppedColumnAgainForEarlierMetadata() throws Exception {
+    appendRows(1, 1);
+    String earlier = lake.publishMetadata();
+    lake.table.updateSchema().deleteColumn("note").commit();
+    importSnapshot();
+
+    sendImport(earlier, false);
+
+    assertThat(readRows()).containsExactly("[1,\"d1\",\"n1\"]");
+  }
+
+  @Test
+  void refusesToBindPolicyToAnotherColumn() throws Exception {
+    appendRows(1, 1);
+    importSnapshot();
+    warehouse.commitSql("CREATE POLICY own ON %s USING (note = lockstep_claim('note'))".formatted(table));
+    lake.table.updateSchema().renameColumn("note", "former").commit();
+    lake.table.updateSchema().renameColumn("depot", "note").commit();
+
+    assertThat(sendImport(lake.publishMetadata(), false)).contains("policy own depends on");
+  }
+
+  @Test
   void rerunContinuesAfterFailureThatLeftTheTargetUnchanged() throws Exception {
     appendRows(0, 0);
     importSnapshot();

@@ -1,5 +1,7 @@
 package dev.lockstep.transaction.ddl;
 
+import dev.lockstep.format.schema.Column;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -177,13 +179,24 @@ public final class DdlExecutor {
 
   /**
    * Refuses a {@code successor} that lacks a column that a policy of {@code table} uses. If it
-   * {@code keepsColumnIds}, the columns of materialized views must keep their ids too.
+   * {@code keepsColumnIds}, those columns and the columns of materialized views must keep their ids.
    */
   public void checkDependents(BoundTable table, TableSchema successor, boolean keepsColumnIds) {
     policies.checkColumnsKept(table, successor);
     if (keepsColumnIds) {
+      policies.checkColumnsKept(table, hideReusedNames(table.schema(), successor));
       MaterializedViews.checkColumnsKept(table, successor);
     }
+  }
+
+  /** Renames each column of {@code successor} whose name belonged to another column. */
+  private static TableSchema hideReusedNames(TableSchema schema, TableSchema successor) {
+    List<Column> columns = new ArrayList<>();
+    for (Column column : successor.declaredColumns()) {
+      boolean isReused = schema.findColumn(column.name()).filter(old -> old.id() != column.id()).isPresent();
+      columns.add(isReused ? new Column(column.id(), "\0" + column.id(), column.type(), column.nullable()) : column);
+    }
+    return TableSchema.create(columns, List.of(), List.of());
   }
 
   /** Like {@link #replaceTable}, for a table that will get the rows of {@code source}. */

@@ -86,7 +86,7 @@ final class ImportJob {
             metadataUri,
             services.backends().store(),
             uri -> services.transactions().checkImportAllowed(uri, rights));
-    this.staging = new StagingTable(target, source.getColumns());
+    this.staging = new StagingTable(target, source.getColumns(), source.getLastFieldId());
   }
 
   /** Throws what the last commit would throw for the target as it is now. */

@@ -124,6 +124,11 @@ final class SourceTable {
     return List.copyOf(equalityColumnsById.values());
   }
 
+  /** Includes the dropped fields. */
+  int getLastFieldId() {
+ return metadata.lastColumnId();
+}
+
   String getUuid() {
     return Objects.requireNonNullElse(metadata.uuid(), metadata.location());
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.iceberg.importer;
 
+import dev.lockstep.format.schema.LeafColumns;
 import com.google.common.base.Ascii;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -31,9 +32,11 @@ final class StagingTable {
   private final TableName target;
   private final TableName name;
   private final List<Column> columns;
+  private final int lastFieldId;
   private long id;
 
-  StagingTable(TableName target, List<Column> columns) {
+  StagingTable(TableName target, List<Column> columns, int lastFieldId) {
+ this.lastFieldId = lastFieldId;
     this.target = target;
     this.name = new TableName(target.dataset(), target.name() + NAME_SUFFIX);
     this.columns = columns;
@@ -83,10 +86,14 @@ final class StagingTable {
     var _ = ddl.needsCreation(name, DdlStatement.CreateMode.OR_REPLACE);
     // Without clustering or a TTL, maintenance leaves the entries as they are.
     BoundTable table = ddl.replaceTable(name, createSchema(base, List.of(), TableProperties.NONE));
-    source
-        .or(() -> base.findTable(target).filter(StagingTable::isImported))
+    source.or(() -> base.findTable(target).filter(StagingTable::isImported)).filter(found -> describesAllFields(found.getSchema()))
         .ifPresent(found -> shareEntries(workspace, found, table));
     id = table.id();
+  }
+
+  /** Entries lack the fields that had been dropped when they were imported, and copies have the types of that time. */
+  private boolean describesAllFields(TableSchema schema) {
+    return LeafColumns.listLeaves(columns).stream().allMatch(leaf -> schema.findColumn(leaf.id()).map(old -> old.type().canWidenTo(leaf.type())).orElse(leaf.id() > schema.lastColumnId()));
   }
 
   /** No reader has a use for the staging table, so no cache needs to notice the change. */
@@ -170,7 +177,7 @@ final class StagingTable {
   private TableSchema createSchema(
       Snapshot base, List<Integer> clustering, TableProperties properties) {
     int schemaId = 1;
-    int lastColumnId = TableSchema.create(columns, List.of(), List.of()).lastColumnId();
+    int lastColumnId = lastFieldId;
     for (TableName predecessor : List.of(name, target)) {
       Optional<TableSchema> schema = base.findSchema(predecessor);
       schemaId = Math.max(schemaId, schema.map(TableSchema::id).orElse(0) + 1);
