@@ -220,6 +220,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [volume-runs](volume-runs.md): Past results on a large history, and heavy ingest
 - [real-rate-machines](real-rate-machines.md): The real data rate and ten times the load on 330 machines
 - [shards-on-machines](shards-on-machines.md): The busiest dataset on twelve one-core machines
+- [resident-views-on-machines](resident-views-on-machines.md): The busiest dataset on one-core machines, with resident views
 - [telemetry-workload](telemetry-workload.md): Checking 3.6 million rows a second, and where their time goes
 - [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
 - [full-rate](full-rate.md): From three quarters of the real data rate to all of it

@@ -176,7 +176,8 @@ class IcebergImportTest {
   void refusesToBindPolicyToAnotherColumn() throws Exception {
     appendRows(1, 1);
     importSnapshot();
-    warehouse.commitSql("CREATE POLICY own ON %s USING (note = lockstep_claim('note'))".formatted(table));
+    warehouse.commitSql(
+        "CREATE POLICY own ON %s USING (note = lockstep_claim('note'))".formatted(table));
     lake.table.updateSchema().renameColumn("note", "former").commit();
     lake.table.updateSchema().renameColumn("depot", "note").commit();
 

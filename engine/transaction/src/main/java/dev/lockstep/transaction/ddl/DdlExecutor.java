@@ -1,7 +1,5 @@
 package dev.lockstep.transaction.ddl;
 
-import dev.lockstep.format.schema.Column;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -11,6 +9,7 @@ import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
@@ -26,6 +25,7 @@ import dev.lockstep.transaction.sql.DdlStatement.CreateMode;
 import dev.lockstep.transaction.workspace.BoundTable;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -179,7 +179,8 @@ public final class DdlExecutor {
 
   /**
    * Refuses a {@code successor} that lacks a column that a policy of {@code table} uses. If it
-   * {@code keepsColumnIds}, those columns and the columns of materialized views must keep their ids.
+   * {@code keepsColumnIds}, those columns and the columns of materialized views must keep their
+   * ids.
    */
   public void checkDependents(BoundTable table, TableSchema successor, boolean keepsColumnIds) {
     policies.checkColumnsKept(table, successor);
@@ -193,8 +194,12 @@ public final class DdlExecutor {
   private static TableSchema hideReusedNames(TableSchema schema, TableSchema successor) {
     List<Column> columns = new ArrayList<>();
     for (Column column : successor.declaredColumns()) {
-      boolean isReused = schema.findColumn(column.name()).filter(old -> old.id() != column.id()).isPresent();
-      columns.add(isReused ? new Column(column.id(), "\0" + column.id(), column.type(), column.nullable()) : column);
+      boolean isReused =
+          schema.findColumn(column.name()).filter(old -> old.id() != column.id()).isPresent();
+      columns.add(
+          isReused
+              ? new Column(column.id(), "\0" + column.id(), column.type(), column.nullable())
+              : column);
     }
     return TableSchema.create(columns, List.of(), List.of());
   }

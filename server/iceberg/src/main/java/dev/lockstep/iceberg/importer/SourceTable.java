@@ -126,8 +126,8 @@ final class SourceTable {
 
   /** Includes the dropped fields. */
   int getLastFieldId() {
- return metadata.lastColumnId();
-}
+    return metadata.lastColumnId();
+  }
 
   String getUuid() {
     return Objects.requireNonNullElse(metadata.uuid(), metadata.location());

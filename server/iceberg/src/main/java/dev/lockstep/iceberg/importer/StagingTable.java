@@ -1,6 +1,5 @@
 package dev.lockstep.iceberg.importer;
 
-import dev.lockstep.format.schema.LeafColumns;
 import com.google.common.base.Ascii;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -8,6 +7,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Column;
+import dev.lockstep.format.schema.LeafColumns;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableProperties;
 import dev.lockstep.format.schema.TableSchema;
@@ -36,7 +36,7 @@ final class StagingTable {
   private long id;
 
   StagingTable(TableName target, List<Column> columns, int lastFieldId) {
- this.lastFieldId = lastFieldId;
+    this.lastFieldId = lastFieldId;
     this.target = target;
     this.name = new TableName(target.dataset(), target.name() + NAME_SUFFIX);
     this.columns = columns;
@@ -86,14 +86,25 @@ final class StagingTable {
     var _ = ddl.needsCreation(name, DdlStatement.CreateMode.OR_REPLACE);
     // Without clustering or a TTL, maintenance leaves the entries as they are.
     BoundTable table = ddl.replaceTable(name, createSchema(base, List.of(), TableProperties.NONE));
-    source.or(() -> base.findTable(target).filter(StagingTable::isImported)).filter(found -> describesAllFields(found.getSchema()))
+    source
+        .or(() -> base.findTable(target).filter(StagingTable::isImported))
+        .filter(found -> describesAllFields(found.getSchema()))
         .ifPresent(found -> shareEntries(workspace, found, table));
     id = table.id();
   }
 
-  /** Entries lack the fields that had been dropped when they were imported, and copies have the types of that time. */
+  /**
+   * Entries lack the fields that had been dropped when they were imported, and copies have the
+   * types of that time.
+   */
   private boolean describesAllFields(TableSchema schema) {
-    return LeafColumns.listLeaves(columns).stream().allMatch(leaf -> schema.findColumn(leaf.id()).map(old -> old.type().canWidenTo(leaf.type())).orElse(leaf.id() > schema.lastColumnId()));
+    return LeafColumns.listLeaves(columns).stream()
+        .allMatch(
+            leaf ->
+                schema
+                    .findColumn(leaf.id())
+                    .map(old -> old.type().canWidenTo(leaf.type()))
+                    .orElse(leaf.id() > schema.lastColumnId()));
   }
 
   /** No reader has a use for the staging table, so no cache needs to notice the change. */
