@@ -12,6 +12,7 @@ import lockstep
 
 # A key index needs files above 1 MiB, and a page index a table that exceeds the memory cache.
 NODE_OPTIONS = ["--node-option=compacted-file-size=2MiB", "--node-option=memory-cache-size=8MiB"]
+ALL_DUTIES = "--node-option=duties=query,ingest,sequencer,maintenance"
 TENANT_COUNT = 100
 ROWS_PER_DAY = 120_000
 DAY_COUNT = 14
@@ -26,7 +27,6 @@ SCHEMA = [
     "CREATE MATERIALIZED VIEW large.totals AS"
     " SELECT tenant, count(*) AS row_count, sum(day) AS day_sum FROM large.history GROUP BY 1",
     "CREATE TABLE large.sessions (id BIGINT PRIMARY KEY, number BIGINT, note VARCHAR)",
-    "CREATE TABLE large.source (id BIGINT)",
 ]
 
 
@@ -88,6 +88,27 @@ def wait_for_counters(cluster: LocalCluster, day_count: int, *names: str) -> Non
         time.sleep(0.5)
 
 
+def write_clones(cluster: LocalCluster, key: str) -> None:
+    """Above 16 entries a clone shares its source's file index, until maintenance adopts them."""
+    commit_sql(cluster, f"{key}-source", "CREATE TABLE large.source (id BIGINT)")
+    for number in range(40):
+        commit_sql(cluster, f"{key}-{number}", f"INSERT INTO large.source VALUES ({number})")
+    commit_sql(
+        cluster,
+        f"{key}-clones",
+        "CREATE OR REPLACE TABLE large.clone CLONE large.source",
+        "CREATE OR REPLACE TABLE large.history_clone CLONE large.history",
+    )
+    commit_sql(cluster, f"{key}-drop", "DROP TABLE large.source")
+
+
+def leave_shared_indexes(cluster: LocalCluster) -> None:
+    """Restarts the stopped ``cluster`` without maintenance, to clone again, and stops it."""
+    cluster.run_command("cluster", "up", "--node-option=duties=query,ingest,sequencer")
+    write_clones(cluster, "shared")
+    cluster.stop_processes()
+
+
 @dataclass
 class LargeTableState:
     versions_by_time: dict[datetime.datetime, int] = field(default_factory=dict)
@@ -104,17 +125,7 @@ class LargeTableState:
         commit_sql(cluster, "delete", f"DELETE FROM large.history WHERE tenant = {DELETED_TENANT}")
         wait_for_counters(cluster, DAY_COUNT, "tier_merges", "page_selections", "key_index_lookups")
         self._close_time(cluster)
-        # Above 16 entries a clone shares the file index, until cleanup adopts its entries.
-        inserts = [f"INSERT INTO large.source VALUES ({number})" for number in range(40)]
-        for index, insert in enumerate(inserts):
-            commit_sql(cluster, f"source-{index}", insert)
-        commit_sql(
-            cluster,
-            "clones",
-            "CREATE TABLE large.clone CLONE large.source",
-            "CREATE TABLE large.history_clone CLONE large.history",
-        )
-        commit_sql(cluster, "drop", "DROP TABLE large.source")
+        write_clones(cluster, "adopted")
 
     def _close_time(self, cluster: LocalCluster) -> None:
         """Reads the current time while the store is frozen, and a commit waits for it."""

@@ -127,7 +127,9 @@ def main() -> None:
         assert states == ["committed", "committed", "refused", "absent"], states
 
         previous.stop_processes()
-        upgraded.run_command("cluster", "up")
+        if has_tiers:
+            large_table_state.leave_shared_indexes(previous)
+        upgraded.run_command("cluster", "up", large_table_state.ALL_DUTIES)
         check_state(upgraded, tokens, expected)
         telemetry.check_retries(upgraded)
         if has_tiers:

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.catalog.Entry;
 import dev.lockstep.catalog.Operation;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClosedTimeTest {
   @Test
