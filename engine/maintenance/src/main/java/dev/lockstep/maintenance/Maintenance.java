@@ -17,6 +17,10 @@ import dev.lockstep.maintenance.compaction.DatasetCompactor;
 import dev.lockstep.maintenance.compaction.RetainedImportScanner;
 import dev.lockstep.maintenance.expiry.RowArchiver;
 import dev.lockstep.maintenance.expiry.RowExpirer;
+import dev.lockstep.maintenance.proto.FileTask;
+import dev.lockstep.maintenance.proto.FileTaskResult;
+import dev.lockstep.maintenance.task.FileTaskPool;
+import dev.lockstep.maintenance.verification.VerificationCursor;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
 import dev.lockstep.query.QueryEngine;
@@ -45,6 +49,7 @@ public final class Maintenance implements AutoCloseable {
   private final MaintenanceMetrics metrics;
   private final DatasetCompactor compactor;
   private final MergeHelper mergeHelper;
+  private final FileTaskPool fileTaskPool;
   private final Collector collector;
   private final OrphanScanner orphanScanner;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -53,7 +58,9 @@ public final class Maintenance implements AutoCloseable {
       MaintenanceContext context,
       MaintenanceMetrics metrics,
       DatasetCompactor compactor,
-      MergeHelper mergeHelper) {
+      MergeHelper mergeHelper,
+      FileTaskPool fileTaskPool) {
+    this.fileTaskPool = fileTaskPool;
     this.mergeHelper = mergeHelper;
     this.context = context;
     this.metrics = metrics;
@@ -69,6 +76,7 @@ public final class Maintenance implements AutoCloseable {
       Path scratchDirectory,
       long maxOutputBytes,
       MaintenanceDuties duties,
+      FileTaskPool fileTaskPool,
       InstantSource earliestClock,
       BooleanSupplier isClockConfirmed) {
     MaintenanceMetrics metrics = new MaintenanceMetrics();
@@ -76,7 +84,7 @@ public final class Maintenance implements AutoCloseable {
         new DatasetCompactor(context, engine, scratchDirectory, duties, metrics, maxOutputBytes);
     CompactionScheduler compactions = new CompactionScheduler(context, compactor, duties, metrics);
     Maintenance maintenance =
-        new Maintenance(context, metrics, compactor, compactions.getMergeHelper());
+        new Maintenance(context, metrics, compactor, compactions.getMergeHelper(), fileTaskPool);
     var _ = maintenance.closed.thenRun(compactions::close);
     Checkpointer checkpointer = new Checkpointer(context, metrics);
     Supplier<Duration> cleanupInterval =
@@ -141,7 +149,13 @@ public final class Maintenance implements AutoCloseable {
       BooleanSupplier isDuty) {
     BackupService backups =
         new BackupService(
-            context, locations, accessReader, copyIdReader, nodeAddressReader, scratchDirectory);
+            context,
+            locations,
+            accessReader,
+            copyIdReader,
+            nodeAddressReader,
+            scratchDirectory,
+            fileTaskPool);
     if (!locations.prefixes().isEmpty()) {
       startLoop("backup", () -> BackupService.POLL_INTERVAL, isDuty, backups::runSchedule);
     }
@@ -212,10 +226,17 @@ public final class Maintenance implements AutoCloseable {
     return collector.listGarbage().merge(orphanScanner.scan(/* dryRun= */ true));
   }
 
-  /** Checks every object that a retained version references. */
+  /** Checks every object that a retained version references, except those of {@code resumed}. */
   public VerificationReport verify(
-      Consumer<VerificationReport> progressListener, Runnable... extraChecks) {
-    return Verifier.verifyWarehouse(context, progressListener, extraChecks);
+      VerificationCursor resumed,
+      Consumer<VerificationReport> progressListener,
+      Runnable... extraChecks) {
+    return Verifier.verifyWarehouse(context, fileTaskPool, resumed, progressListener, extraChecks);
+  }
+
+  /** Runs a task of another node's {@link FileTaskPool}. */
+  public FileTaskResult runFileTask(FileTask task, BackupService backups) {
+    return task.getBackupUri().isEmpty() ? Verifier.runTask(context, task) : backups.runTask(task);
   }
 
   /** Stops the loops. Work in progress either commits or is discarded like any dead writer's. */

@@ -82,6 +82,18 @@ final class ViewArchiveTest {
   }
 
   @Test
+  void keepsTheArchiveOfATableThatIsReplacedOrConverted() {
+    expireRows();
+
+    warehouse.execute("CREATE OR REPLACE TABLE d.events AS FROM d.events");
+    assertThat(warehouse.query(TOTAL)).containsExactly("480");
+
+    warehouse.execute("ALTER TABLE d.events ADD COLUMN score INTEGER");
+    warehouse.execute("ALTER TABLE d.events ALTER COLUMN score TYPE DOUBLE");
+    assertThat(warehouse.query(TOTAL)).containsExactly("480");
+  }
+
+  @Test
   void showsADefinitionThatKeepsTheArchive() {
     expireRows();
     String definition = warehouse.query("SHOW CREATE VIEW d.daily").getFirst();

@@ -58,8 +58,7 @@ public final class IcebergApi {
 
   private IcebergApi(NodeServices services) {
     this.services = services;
-    this.exporter =
-        new TableExporter(services.backends().store(), services.engine(), services.maintenance());
+    this.exporter = TableExporter.start(services);
     this.exportedFiles = new ExportedFiles(services.backends().store(), new SecureRandom());
     this.readRoutes =
         List.of(

@@ -1,5 +1,7 @@
 package dev.lockstep.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Queues;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,8 @@ public final class ClusterTasks {
   /** Longer than a failover of the sequencer and the lease of a dead node's intent together. */
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-  private record Completion<Q>(Q task, String address, @Nullable RuntimeException failure) {}
+  private record Completion<Q, R>(
+      Q task, String address, @Nullable R result, @Nullable RuntimeException failure) {}
 
   private final Membership membership;
   private final RpcServer rpcServer;
@@ -56,7 +60,7 @@ public final class ClusterTasks {
     this.rpcClient = rpcClient;
   }
 
-  public <Q> void registerHandler(RpcMethod<Q, Empty> method, Function<Q, Empty> handler) {
+  public <Q, R> void registerHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
     rpcServer.registerMethod(method, handler);
   }
 
@@ -67,12 +71,21 @@ public final class ClusterTasks {
    * @param listener gets the unfinished tasks every second. It stops the job by throwing.
    */
   public <Q> void runTasks(RpcMethod<Q, Empty> method, List<Q> tasks, Consumer<Set<Q>> listener) {
+    runTasks(method, tasks, (_, _) -> {}, listener);
+  }
+
+  /** Also gives each task and its first result to {@code resultListener}, on the calling thread. */
+  public <Q, R> void runTasks(
+      RpcMethod<Q, R> method,
+      List<Q> tasks,
+      BiConsumer<Q, R> resultListener,
+      Consumer<Set<Q>> listener) {
     Set<Q> unfinished = Sets.newIdentityHashSet();
     unfinished.addAll(tasks);
     Deque<Q> queued = new ArrayDeque<>(tasks);
     Multiset<String> runningByAddress = HashMultiset.create();
     IdentityHashMap<Q, Long> firstFailureNanos = new IdentityHashMap<>();
-    BlockingQueue<Completion<Q>> completions = new LinkedBlockingQueue<>();
+    BlockingQueue<Completion<Q, R>> completions = new LinkedBlockingQueue<>();
     MonotonicClock clock = MonotonicClock.SYSTEM;
     long reportedAtNanos = clock.getNanos();
     while (!unfinished.isEmpty()) {
@@ -86,13 +99,14 @@ public final class ClusterTasks {
           }
         }
       }
-      List<Completion<Q>> completed = new ArrayList<>();
+      List<Completion<Q, R>> completed = new ArrayList<>();
       Queues.drainUninterruptibly(completions, completed, 1, POLL_INTERVAL);
-      for (Completion<Q> completion : completed) {
+      for (Completion<Q, R> completion : completed) {
         runningByAddress.remove(completion.address());
         RuntimeException failure = completion.failure();
         if (failure == null) {
           unfinished.remove(completion.task());
+          resultListener.accept(completion.task(), requireNonNull(completion.result()));
         } else if (isRetryable(failure)
             && !clock.hasElapsed(
                 firstFailureNanos.computeIfAbsent(completion.task(), _ -> clock.getNanos()),
@@ -113,17 +127,17 @@ public final class ClusterTasks {
     return failure instanceof LockstepException error && error.getCode().isRetryable();
   }
 
-  private <Q> Completion<Q> runTask(RpcMethod<Q, Empty> method, Q task, String address) {
+  private <Q, R> Completion<Q, R> runTask(RpcMethod<Q, R> method, Q task, String address) {
     try {
-      var _ = rpcClient.call(address, method, task, TASK_TIMEOUT, SILENCE_TIMEOUT);
-      return new Completion<>(task, address, null);
+      R result = rpcClient.call(address, method, task, TASK_TIMEOUT, SILENCE_TIMEOUT);
+      return new Completion<>(task, address, result, null);
     } catch (RuntimeException e) {
       if (isRetryable(e)) {
         LOG.info("a task has failed at rpcAddress={}: {}", address, e.getMessage());
         // Meanwhile the node keeps its slot, so a node that fails at once takes few tasks.
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
-      return new Completion<>(task, address, e);
+      return new Completion<>(task, address, null, e);
     }
   }
 

@@ -230,9 +230,13 @@ final class NodeAssembly {
   }
 
   private Maintenance startMaintenance(
-      CommitService commits, Retention retention, SnapshotResolver resolver, ClusterDuties duties)
+      CommitService commits,
+      Retention retention,
+      SnapshotResolver resolver,
+      ClusterDuties duties,
+      ClusterTasks tasks)
       throws IOException {
-    return shutdown.add(
+    Maintenance maintenance =
         Maintenance.start(
             new MaintenanceContext(
                 checkedCatalog,
@@ -248,8 +252,12 @@ final class NodeAssembly {
             createEmptyDirectory("compaction"),
             config.tuning().compactedFileBytes(),
             duties,
+            new ClusterFileTasks(tasks),
             commits::getEarliestClockTime,
-            () -> isClockConfirmed(commits)));
+            () -> isClockConfirmed(commits));
+    RemoteMergeHelper.registerHandler(rpcServer, maintenance.getMergeHelper());
+    ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
+    return shutdown.add(maintenance);
   }
 
   /** Of all stores only AWS is surely on another machine: an endpoint can be a local container. */
@@ -288,9 +296,9 @@ final class NodeAssembly {
       transactions.loadSchemas();
     }
     ClusterDuties duties = new ClusterDuties(membership, filePusher, rpcClient);
-    Maintenance maintenance = startMaintenance(commits, retention, resolver, duties);
+    ClusterTasks tasks = new ClusterTasks(membership, rpcServer, rpcClient);
+    Maintenance maintenance = startMaintenance(commits, retention, resolver, duties, tasks);
     duties.startBranchChecks(maintenance, transactions.getBranchMonitor(), commits);
-    RemoteMergeHelper.registerHandler(rpcServer, maintenance.getMergeHelper());
     Admission admission =
         new Admission(
             engine.getMemoryBudget(),
@@ -311,7 +319,6 @@ final class NodeAssembly {
     SystemTables systemTables = startSystemTables(resolver, queryLog, maintenance);
     ComponentMetrics.registerEngine(metrics, engine);
     ComponentMetrics.registerCommits(metrics, commits);
-    ComponentMetrics.registerMaintenance(metrics, maintenance.getMetrics());
     ComponentMetrics.registerLoad(metrics, admission, membership);
     return new NodeServices(
         tokens,
@@ -332,8 +339,8 @@ final class NodeAssembly {
         resolver,
         retention,
         maintenance,
-        startBackups(maintenance, tokens, duties),
-        new ClusterTasks(membership, rpcServer, rpcClient),
+        startBackups(maintenance, tokens, duties, tasks),
+        tasks,
         membership,
         reachability,
         new CatalogAccessCheck(catalog, membership, rpcServer, rpcClient),
@@ -366,7 +373,8 @@ final class NodeAssembly {
   }
 
   private BackupService startBackups(
-      Maintenance maintenance, TokenStore tokens, ClusterDuties duties) throws IOException {
+      Maintenance maintenance, TokenStore tokens, ClusterDuties duties, ClusterTasks tasks)
+      throws IOException {
     // The owner of the empty name is a maintenance node that no dataset's load displaces.
     BackupService backups =
         maintenance.startBackups(
@@ -379,10 +387,8 @@ final class NodeAssembly {
                     .toList(),
             createEmptyDirectory("backups"),
             () -> duties.ownsDataset(""));
-    metrics.addGauge(
-        "last_backup.seconds",
-        "Unix time of the newest scheduled backup that this node has seen",
-        backups::getLastBackupEpochSecond);
+    new ClusterFileTasks(tasks).registerHandler(maintenance, backups);
+    ComponentMetrics.registerBackups(metrics, backups);
     return backups;
   }
 

@@ -86,7 +86,7 @@ final class DirectConnections implements AutoCloseable {
     return activeConnections.size();
   }
 
-  /** Sends an idempotent request, whose response should have {@code expectedLength} bytes. */
+  /** Sends an idempotent request, whose response should have up to {@code expectedLength} bytes. */
   Response sendRequest(byte[] head, byte[] body, int expectedLength, Duration timeout)
       throws IOException {
     Connection idleConnection = idleConnections.pollFirst();
@@ -129,8 +129,9 @@ final class DirectConnections implements AutoCloseable {
         connection.http.receiveResponseEntity(response);
         HttpEntity entity = response.getEntity();
         if (response.getCode() == HttpStatus.SC_PARTIAL_CONTENT
-            && entity.getContentLength() == expectedLength) {
-          content = new byte[expectedLength];
+            && entity.getContentLength() > 0
+            && entity.getContentLength() <= expectedLength) {
+          content = new byte[(int) entity.getContentLength()];
           ByteStreams.readFully(entity.getContent(), content);
         } else if (entity.getContentLength() > MAX_SKIPPED_BYTES) {
           return new Response(response, null);

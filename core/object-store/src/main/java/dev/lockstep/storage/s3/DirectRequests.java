@@ -5,6 +5,7 @@ import dev.lockstep.common.HeldShards;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.common.WritePosition;
 import dev.lockstep.storage.S3Config;
+import dev.lockstep.storage.StoreLocation.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -56,7 +57,8 @@ final class DirectRequests implements AutoCloseable {
 
   private static final PutContent NO_CONTENT = new PutContent(new byte[0]);
 
-  private record RouteKey(S3Client client, SdkHttpMethod method) {}
+  /** Each bucket has a URL and a region of its own. */
+  private record RouteKey(S3Client client, SdkHttpMethod method, String bucket) {}
 
   private record Route(
       RouteKey key,
@@ -97,19 +99,19 @@ final class DirectRequests implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  /** Returns a listener that makes a template of the SDK's request for the full {@code key}. */
-  Consumer<Context.AfterExecution> createListener(S3Client client, String key) {
+  /** Returns a listener that makes a template of the SDK's request for {@code address}. */
+  Consumer<Context.AfterExecution> createListener(S3Client client, Address address) {
     Instant sendTime = Instant.now();
     return call -> {
       boolean isBundledStore =
           call.httpResponse().firstMatchingHeader(WritePosition.HEADER).isPresent();
-      RequestTemplate.fromRequest(call.httpRequest(), key, sendTime, isBundledStore)
-          .ifPresent(template -> setTemplate(client, template));
+      RequestTemplate.fromRequest(call.httpRequest(), address.key(), sendTime, isBundledStore)
+          .ifPresent(template -> setTemplate(client, address.bucket(), template));
     };
   }
 
-  private void setTemplate(S3Client client, RequestTemplate template) {
-    RouteKey key = new RouteKey(client, template.getMethod());
+  private void setTemplate(S3Client client, String bucket, RequestTemplate template) {
+    RouteKey key = new RouteKey(client, template.getMethod(), bucket);
     Long lastFailureNanos = failureNanos.get(key);
     if (lastFailureNanos != null && !clock.hasElapsed(lastFailureNanos, SUSPENSION_PERIOD)) {
       return;
@@ -127,17 +129,15 @@ final class DirectRequests implements AutoCloseable {
     routes.put(key, new Route(key, template, connections, credentials, new AtomicBoolean()));
   }
 
-  /**
-   * Sends a PUT of the full {@code key} to the endpoint of {@code client}, if it has a template.
-   */
-  Result trySendPut(S3Client client, String key, PutContent content, Duration timeout)
+  /** Sends a PUT of {@code address} to the endpoint of {@code client}, if it has a template. */
+  Result trySendPut(S3Client client, Address address, PutContent content, Duration timeout)
       throws IOException {
-    Route route = findRoute(client, SdkHttpMethod.PUT);
+    Route route = findRoute(new RouteKey(client, SdkHttpMethod.PUT, address.bucket()));
     if (route == null) {
       return Result.NOT_SENT;
     }
     try {
-      int status = sendRequest(route, key, Map.of(), content, 0, timeout).getCode();
+      int status = sendRequest(route, address.key(), Map.of(), content, 0, timeout).getCode();
       if (status == HttpStatus.SC_OK || status == HttpStatus.SC_PRECONDITION_FAILED) {
         route.hasSucceeded.set(true);
         return status == HttpStatus.SC_OK ? Result.CREATED : Result.PRECONDITION_FAILED;
@@ -158,17 +158,19 @@ final class DirectRequests implements AutoCloseable {
   }
 
   /**
-   * Sends a GET with a range of {@code length} bytes among its {@code headers}. Returns null if the
-   * SDK must send it, also to interpret any other response than those bytes.
+   * Sends a GET with a range of up to {@code length} bytes among its {@code headers}. Returns null
+   * if the SDK must send it, also to interpret any other response than those bytes.
    */
-  byte @Nullable [] tryGetRange(
-      S3Client client, String key, Map<String, String> headers, int length) throws IOException {
-    Route route = findRoute(client, SdkHttpMethod.GET);
+  DirectConnections.@Nullable Response tryGetRange(
+      S3Client client, Address address, Map<String, String> headers, int length)
+      throws IOException {
+    Route route = findRoute(new RouteKey(client, SdkHttpMethod.GET, address.bucket()));
     if (route == null) {
       return null;
     }
     try {
-      var response = sendRequest(route, key, headers, NO_CONTENT, length, S3Clients.SOCKET_TIMEOUT);
+      var response =
+          sendRequest(route, address.key(), headers, NO_CONTENT, length, S3Clients.SOCKET_TIMEOUT);
       if (response.body() != null) {
         route.hasSucceeded.set(true);
       } else {
@@ -181,15 +183,15 @@ final class DirectRequests implements AutoCloseable {
             .message("the response has status=" + response.getCode())
             .build();
       }
-      return response.body();
+      return response.body() == null ? null : response;
     } catch (IOException e) {
       removeRoute(route);
       throw e;
     }
   }
 
-  private @Nullable Route findRoute(S3Client client, SdkHttpMethod method) {
-    Route route = routes.get(new RouteKey(client, method));
+  private @Nullable Route findRoute(RouteKey key) {
+    Route route = routes.get(key);
     return route == null
             || timer.isShutdown()
             || route.connections.getActiveCount() >= S3Clients.MAX_CONNECTIONS_PER_ENDPOINT

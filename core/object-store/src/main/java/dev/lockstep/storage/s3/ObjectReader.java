@@ -1,5 +1,7 @@
 package dev.lockstep.storage.s3;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
@@ -16,12 +18,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.hc.core5.http.Header;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -37,6 +41,7 @@ final class ObjectReader {
   /** The timeout of a direct GET covers its whole body. */
   private static final int MAX_DIRECT_BYTES = 4 << 20;
 
+  private static final String CHECKSUM_MODE_HEADER = "x-amz-checksum-mode";
   private static final String CACHE_MISS_HEADER = "x-lockstep-cache-miss";
 
   /** A download fetches this much per request, which is also the most that a retry repeats. */
@@ -76,28 +81,38 @@ final class ObjectReader {
 
   byte[] getRange(String key, long offset, int length) {
     Ranges.checkRange(offset, length);
-    if (length == 0 || length > MAX_DIRECT_BYTES || StoreLocation.isAbsolute(key)) {
+    if (length == 0 || length > MAX_DIRECT_BYTES) {
       return fetchRange(key, offset, length, _ -> {});
     }
     Address address = location.resolveKey(key);
     String range = formatRange(offset, length);
-    Map<String, String> headers =
-        CacheMisses.isCurrentReadMiss()
-            ? Map.of("range", range, CACHE_MISS_HEADER, "true")
-            : Map.of("range", range);
+    Map<String, String> headers = createHeaders(key, range);
     var sdkAttempt = createAttempt(key, range, createRangeReader(key, offset, length, _ -> {}));
     byte[] bytes =
         runGet(
             key,
             length <= MAX_HEDGED_BYTES,
             client -> {
-              byte[] content = directRequests.tryGetRange(client, address.key(), headers, length);
-              return content != null ? content : sdkAttempt.send(client).orElse(new byte[0]);
+              var response = directRequests.tryGetRange(client, address, headers, length);
+              return response != null
+                  ? requireNonNull(response.body())
+                  : sdkAttempt.send(client).orElse(new byte[0]);
             });
     if (bytes.length != length) {
       throw Ranges.createTruncatedError(key, offset, length);
     }
     return bytes;
+  }
+
+  private static Map<String, String> createHeaders(String key, String range) {
+    Map<String, String> headers = new HashMap<>(Map.of("range", range));
+    if (CacheMisses.isCurrentReadMiss()) {
+      headers.put(CACHE_MISS_HEADER, "true");
+    }
+    if (StoreLocation.isAbsolute(key)) {
+      headers.put(CHECKSUM_MODE_HEADER, "ENABLED");
+    }
+    return headers;
   }
 
   /** Passes each response to {@code observer}, before its body is read. */
@@ -162,12 +177,33 @@ final class ObjectReader {
             body.skipNBytes(Math.max(0, response.contentLength() - maxLength));
             return new ObjectSuffix(body.readAllBytes(), response.contentLength());
           }
-          long objectSize = Long.parseLong(range.substring(range.indexOf('/') + 1));
-          return new ObjectSuffix(readBytes(key, response, body), objectSize);
+          return new ObjectSuffix(readBytes(key, response, body), parseObjectSize(range));
         };
-    // Only an empty object has no suffix.
-    return fetchObject(key, "bytes=-" + maxLength, maxLength <= MAX_HEDGED_BYTES, reader)
-        .orElse(new ObjectSuffix(new byte[0], 0));
+    String range = "bytes=-" + maxLength;
+    var sdkAttempt = createAttempt(key, range, reader);
+    // The warehouse's own keys are often probed, and an absent one would cost two requests.
+    boolean isDirect = StoreLocation.isAbsolute(key) && maxLength <= MAX_DIRECT_BYTES;
+    Map<String, String> headers = createHeaders(key, range);
+    return runGet(
+        key,
+        maxLength <= MAX_HEDGED_BYTES,
+        client -> {
+          var response =
+              isDirect
+                  ? directRequests.tryGetRange(client, location.resolveKey(key), headers, maxLength)
+                  : null;
+          Header contentRange =
+              response == null ? null : response.head().getFirstHeader("content-range");
+          // Only an empty object has no suffix.
+          return response == null || contentRange == null
+              ? sdkAttempt.send(client).orElse(new ObjectSuffix(new byte[0], 0))
+              : new ObjectSuffix(
+                  requireNonNull(response.body()), parseObjectSize(contentRange.getValue()));
+        });
+  }
+
+  private static long parseObjectSize(String contentRange) {
+    return Long.parseLong(contentRange.substring(contentRange.indexOf('/') + 1));
   }
 
   void downloadRange(String key, long offset, long length, Path target) {
@@ -271,11 +307,11 @@ final class ObjectReader {
         // The engine may have no checksums for a foreign object, so the bundled store must verify
         // it.
         // Unlike checksumMode, the bare header does not change how the SDK treats the response.
-        overrides.putHeader("x-amz-checksum-mode", "ENABLED");
-      } else if (range != null) {
+        overrides.putHeader(CHECKSUM_MODE_HEADER, "ENABLED");
+      }
+      if (range != null) {
         overrides.putExecutionAttribute(
-            SignedRequestInterceptor.LISTENER,
-            directRequests.createListener(client, address.key()));
+            SignedRequestInterceptor.LISTENER, directRequests.createListener(client, address));
       }
       if (isMiss) {
         overrides.putHeader(CACHE_MISS_HEADER, "true");

@@ -236,7 +236,7 @@ final class ObjectWriter {
       throws IOException {
     byte[] bytes = content.getBytes();
     Duration timeout = getUploadTimeout(bytes.length);
-    return switch (directRequests.trySendPut(client, address.key(), content, timeout)) {
+    return switch (directRequests.trySendPut(client, address, content, timeout)) {
       case CREATED -> true;
       case PRECONDITION_FAILED -> false;
       case NOT_SENT ->
@@ -260,7 +260,7 @@ final class ObjectWriter {
 
   private void sendPut(
       S3Client client, Address address, ByteSource content, long size, String checksum) {
-    var listener = directRequests.createListener(client, address.key());
+    var listener = directRequests.createListener(client, address);
     client.putObject(
         request ->
             request

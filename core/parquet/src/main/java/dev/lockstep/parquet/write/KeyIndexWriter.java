@@ -75,7 +75,10 @@ final class KeyIndexWriter {
 
   private static long[] hashRows(ColumnBuffer values, int[] rows, int start, int end) {
     long[] hashes = new long[end - start];
-    Arrays.setAll(hashes, index -> StoredKeyIndex.hashValue(values.getValue(rows[start + index])));
+    // A loop of its own lets the cache misses of these loads overlap.
+    ColumnBuffer ordered = new ColumnBuffer(values.getColumn(), end - start);
+    ordered.addRows(values, rows, start, end);
+    Arrays.setAll(hashes, index -> StoredKeyIndex.hashValue(ordered.getValue(index)));
     return hashes;
   }
 

@@ -8,8 +8,15 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupSchedule;
+import dev.lockstep.maintenance.proto.FileTask;
+import dev.lockstep.maintenance.proto.FileTaskResult;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.task.FileBatches;
+import dev.lockstep.maintenance.task.FileTaskPool;
+import dev.lockstep.maintenance.verification.FileVerifier;
+import dev.lockstep.maintenance.verification.ObjectChecks;
 import dev.lockstep.maintenance.verification.VerificationReport;
+import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.StoreLocation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,12 +24,17 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The backup operations of a node, and the warehouse's schedule. Blocking and thread-safe. */
 public final class BackupService {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupService.class);
+
   public static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** The schedule looks for old backups this many times in the kept period. */
@@ -40,6 +52,7 @@ public final class BackupService {
   private final Supplier<Optional<String>> copyIdReader;
   private final Supplier<List<String>> nodeAddressReader;
   private final Path scratchDirectory;
+  private final FileTaskPool pool;
   private final StoredSchedule storedSchedule;
   private volatile @Nullable BackupSchedule lastSchedule;
   private volatile long lastBackupMillis;
@@ -56,7 +69,9 @@ public final class BackupService {
       Supplier<ByteString> accessReader,
       Supplier<Optional<String>> copyIdReader,
       Supplier<List<String>> nodeAddressReader,
-      Path scratchDirectory) {
+      Path scratchDirectory,
+      FileTaskPool pool) {
+    this.pool = pool;
     this.context = context;
     this.locations = locations;
     this.accessReader = accessReader;
@@ -71,7 +86,48 @@ public final class BackupService {
       return new BackupWriter(
               context, repository, bindRepository(repository), locations.sharesServer())
           .writeBackup(
-              accessReader.get(), nodeAddressReader.get(), scratchDirectory, progressListener);
+              accessReader.get(),
+              nodeAddressReader.get(),
+              scratchDirectory,
+              new FileBatches(pool, uri),
+              progressListener);
+    }
+  }
+
+  /** Runs a task of another node's backup, or of its verification. It declines what it cannot. */
+  public FileTaskResult runTask(FileTask task) {
+    ObjectCopier copier = new ObjectCopier(/* version= */ 0, scratchDirectory, _ -> {});
+    copier.setCopiesOnServer(locations.sharesServer());
+    // The coordinator has checked that the location accepts this warehouse's writes.
+    try (BackupRepository repository = openForReading(task.getBackupUri())) {
+      ObjectStore objects = repository.getObjects();
+      return switch (task.getKind()) {
+        case COPY_OBJECTS ->
+            copier.runTask(
+                task, item -> copier.copyMissingObject(context.store(), objects, item.getKey()));
+        case COPY_IMPORTS ->
+            copier.runTask(
+                task,
+                new ImportCopier(
+                        context.store(),
+                        repository.getStore(),
+                        copier,
+                        /* baseId= */ 0,
+                        List.of(),
+                        Set.of())
+                    ::copyItem);
+        // Only the coordinator knows the copies of an imported file.
+        case VERIFY_OBJECTS ->
+            new ObjectChecks(
+                    context.scheduler(),
+                    files -> FileVerifier.verifyObject(objects, files, _ -> {}))
+                .runTask(task, file -> !file.isImported());
+        case UNRECOGNIZED -> FileTaskResult.getDefaultInstance();
+      };
+    } catch (LockstepException e) {
+      LOG.warn(
+          "this node takes no part in a job at uri={}: {}", task.getBackupUri(), e.getMessage());
+      return FileTaskResult.getDefaultInstance();
     }
   }
 
@@ -85,7 +141,9 @@ public final class BackupService {
   public VerificationReport verifyBackups(
       String uri, Consumer<VerificationReport> progressListener) {
     try (BackupRepository repository = openForReading(uri)) {
-      return new BackupVerifier(repository, context.scheduler(), progressListener).verifyBackups();
+      return new BackupVerifier(
+              repository, context.scheduler(), new FileBatches(pool, uri), progressListener)
+          .verifyBackups();
     }
   }
 

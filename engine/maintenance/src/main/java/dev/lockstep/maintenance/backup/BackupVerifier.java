@@ -11,6 +11,7 @@ import dev.lockstep.format.pack.NodeReader;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.task.FileBatches;
 import dev.lockstep.maintenance.verification.FileVerifier;
 import dev.lockstep.maintenance.verification.VerificationReport;
 import dev.lockstep.maintenance.verification.Verifier;
@@ -52,6 +53,7 @@ final class BackupVerifier {
   BackupVerifier(
       BackupRepository repository,
       Scheduler scheduler,
+      FileBatches batches,
       Consumer<VerificationReport> progressListener) {
     this.repository = repository;
     this.progressListener = progressListener;
@@ -68,6 +70,7 @@ final class BackupVerifier {
             files ->
                 FileVerifier.verifyObject(
                     repository.getObjects(), files, file -> currentGroup.copies.verifyCopies(file)),
+            batches,
             this::markObject,
             progressListener);
   }

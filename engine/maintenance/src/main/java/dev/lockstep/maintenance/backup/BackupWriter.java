@@ -22,6 +22,7 @@ import dev.lockstep.maintenance.proto.BackupIndex;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.task.FileBatches;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
@@ -76,6 +77,7 @@ final class BackupWriter {
       ByteString accessSnapshot,
       List<String> nodeAddresses,
       Path scratchDirectory,
+      FileBatches batches,
       Consumer<BackupProgress> progressListener) {
     // In this order, no tag is newer than the pointer.
     Map<String, Long> tags = context.retention().listTags();
@@ -99,6 +101,7 @@ final class BackupWriter {
           .ifPresent(period -> manifest.setRetentionMillis(period.toMillis()));
       new LocationClaims(context, repository).renewClaim();
       copier.setCopiesOnServer(sharesServer);
+      copier.setBatches(batches);
       replaceDamagedObjects(copier);
       // The location may have lost any object, so an earlier backup of it proves nothing.
       backup.visitKeys(

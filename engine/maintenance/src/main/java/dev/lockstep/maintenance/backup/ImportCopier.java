@@ -9,7 +9,9 @@ import com.google.common.collect.Multimaps;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.maintenance.proto.FileTask;
 import dev.lockstep.maintenance.proto.ImportedFile;
+import dev.lockstep.maintenance.task.FileBatches;
 import dev.lockstep.maintenance.verification.FileVerifier;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Gives each imported file of a new backup an intact copy, which may be that of its base. */
 final class ImportCopier {
@@ -74,8 +77,53 @@ final class ImportCopier {
   /** Keeps the order of {@code files}. */
   List<ImportedFile> copyImports(List<FileLocation> files) {
     Map<FileLocation, ImportedFile> copies = new ConcurrentHashMap<>();
-    copier.runAll(files, file -> copies.put(file, createCopy(file)));
+    copyNewFiles(files.stream().filter(this::isNew).toList(), copies);
+    copier.runAll(
+        files.stream().filter(file -> !copies.containsKey(file)).toList(),
+        file -> copies.put(file, createCopy(file)));
     return files.stream().map(file -> requireNonNull(copies.get(file))).distinct().toList();
+  }
+
+  /**
+   * Returns whether no earlier backup or repair has a say in the key of the copy of {@code file}.
+   */
+  private boolean isNew(FileLocation file) {
+    if (file.lacksBlockChecksums()) {
+      return false;
+    }
+    ImportedFile identity = ImportedFiles.createRecord(file);
+    return !baseCopies.containsKey(ImportedFiles.getFooter(identity))
+        && !damagedKeysByContent.containsKey(ImportedFiles.computeContentName(identity));
+  }
+
+  private void copyNewFiles(List<FileLocation> files, Map<FileLocation, ImportedFile> copies) {
+    for (FileLocation file : files) {
+      ImportedFile identity = ImportedFiles.createRecord(file);
+      copies.put(file, identity.toBuilder().setCopyKey(formatNewKey(identity)).build());
+    }
+    Function<FileLocation, String> keys = file -> requireNonNull(copies.get(file)).getCopyKey();
+    Set<String> absentKeys =
+        MissingKeys.findMissingKeys(target, Lists.transform(files, keys::apply));
+    copier.runShared(
+        FileTask.Kind.COPY_IMPORTS,
+        files,
+        file ->
+            FileBatches.createItem(List.of(file))
+                .setKey(keys.apply(file))
+                .setIsMissing(absentKeys.contains(keys.apply(file)))
+                .build(),
+        file -> ensureIntactCopy(file, restoredContents.resolveKey(file), keys.apply(file)));
+  }
+
+  /** Copies one item of another node's {@code COPY_IMPORTS} task. */
+  void copyItem(FileTask.Item item) {
+    FileLocation file = FileBatches.listFiles(item).getFirst();
+    ensureIntactCopy(file, restoredContents.resolveKey(file), item.getKey(), item.getIsMissing());
+  }
+
+  private String formatNewKey(ImportedFile identity) {
+    return BackupRepository.formatAttachmentKey(
+        baseId, ImportedFiles.computeContentName(identity) + ".parquet");
   }
 
   private ImportedFile createCopy(FileLocation file) {
@@ -128,16 +176,19 @@ final class ImportCopier {
         return key;
       }
     }
-    String key =
-        BackupRepository.formatAttachmentKey(
-            baseId, ImportedFiles.computeContentName(identity) + ".parquet");
+    String key = formatNewKey(identity);
     ensureIntactCopy(file, sourceKey, key);
     return key;
   }
 
   /** Leaves an intact copy alone: an interrupted or concurrent backup may have stored it. */
   private void ensureIntactCopy(FileLocation file, String sourceKey, String key) {
-    if (target.findSize(key).isEmpty()) {
+    ensureIntactCopy(file, sourceKey, key, /* isMissing= */ target.findSize(key).isEmpty());
+  }
+
+  private void ensureIntactCopy(
+      FileLocation file, String sourceKey, String key, boolean isMissing) {
+    if (isMissing) {
       if (file.length() <= ObjectCopier.MAX_SMALL_BYTES) {
         ObjectSuffix content = source.getSuffix(sourceKey, (int) file.length());
         FileVerifier.verifyImportedContent(file, content);

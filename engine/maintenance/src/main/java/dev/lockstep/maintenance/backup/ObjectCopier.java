@@ -1,5 +1,8 @@
 package dev.lockstep.maintenance.backup;
 
+import dev.lockstep.maintenance.proto.FileTask;
+import dev.lockstep.maintenance.proto.FileTaskResult;
+import dev.lockstep.maintenance.task.FileBatches;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSuffix;
@@ -10,13 +13,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Copies objects between stores with bounded concurrency, and reports its progress. */
 final class ObjectCopier {
@@ -46,6 +53,7 @@ final class ObjectCopier {
       new Semaphore(MAX_CONCURRENT_TRANSFERS, /* fair= */ true);
   private final AtomicInteger refusalCount = new AtomicInteger();
   private volatile boolean copiesOnServer;
+  private FileBatches batches = FileBatches.LOCAL;
 
   ObjectCopier(long version, Path scratchDirectory, Consumer<BackupProgress> progressListener) {
     this.version = version;
@@ -58,6 +66,48 @@ final class ObjectCopier {
     copiesOnServer = isEnabled;
   }
 
+  /** Lets other nodes take part in {@link #runShared}. */
+  void setBatches(FileBatches newBatches) {
+    batches = newBatches;
+  }
+
+  /** Gives {@code inputs} to all nodes, and applies {@code task} to those that they leave. */
+  <T> void runShared(
+      FileTask.Kind kind, List<T> inputs, Function<T, FileTask.Item> encoder, Consumer<T> task) {
+    batches.runJob(
+        kind,
+        inputs,
+        encoder,
+        batch -> {
+          objectCount.add(batch.result().getCopiedObjectCount());
+          byteCount.add(batch.result().getCopiedBytes());
+          runAll(batch.unfinished(), task);
+          reportProgress();
+        },
+        this::reportProgress);
+  }
+
+  /** The other end of {@link #runShared}. */
+  FileTaskResult runTask(FileTask task, Consumer<FileTask.Item> work) {
+    Queue<Integer> finishedIndexes = new ConcurrentLinkedQueue<>();
+    runAll(
+        IntStream.range(0, task.getItemsCount()).boxed().toList(),
+        index -> {
+          if (FileBatches.tryItem(() -> work.accept(task.getItems(index)))) {
+            finishedIndexes.add(index);
+          }
+        });
+    return FileTaskResult.newBuilder()
+        .addAllFinishedIndexes(finishedIndexes)
+        .setCopiedObjectCount(objectCount.sum())
+        .setCopiedBytes(byteCount.sum())
+        .build();
+  }
+
+  private void reportProgress() {
+    progressListener.accept(getProgress());
+  }
+
   /** Runs {@code task}, which holds several MiB of memory or a scratch file, among few others. */
   void runLargeTransfer(Runnable task) {
     runWithPermit(transferPermits, task);
@@ -65,7 +115,7 @@ final class ObjectCopier {
 
   /** Applies {@code task} concurrently. The listener runs on the caller's thread. */
   <T> void runAll(Collection<T> inputs, Consumer<T> task) {
-    runConcurrently(inputs, task, () -> progressListener.accept(getProgress()));
+    runConcurrently(inputs, task, this::reportProgress);
   }
 
   static <T> void runConcurrently(
@@ -98,13 +148,17 @@ final class ObjectCopier {
 
   /** Copies those of {@code keys} that {@code target} lacks. An interrupted run leaves no part. */
   void copyMissingObjects(ObjectStore source, ObjectStore target, Collection<String> keys) {
-    runAll(
-        MissingKeys.findMissingKeys(target, keys),
-        key -> {
-          if (!tryCopyOnServer(source, target, key)) {
-            copyObject(source, key, target, key);
-          }
-        });
+    runShared(
+        FileTask.Kind.COPY_OBJECTS,
+        List.copyOf(MissingKeys.findMissingKeys(target, keys)),
+        key -> FileTask.Item.newBuilder().setKey(key).build(),
+        key -> copyMissingObject(source, target, key));
+  }
+
+  void copyMissingObject(ObjectStore source, ObjectStore target, String key) {
+    if (!tryCopyOnServer(source, target, key)) {
+      copyObject(source, key, target, key);
+    }
   }
 
   private boolean tryCopyOnServer(ObjectStore source, ObjectStore target, String key) {

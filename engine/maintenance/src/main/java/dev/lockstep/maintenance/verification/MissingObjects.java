@@ -9,12 +9,13 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.format.table.FileLocation;
+import dev.lockstep.maintenance.task.FileBatches;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.RestoredImports;
+import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Checks the copy of a stopped warehouse. It reads the metadata, but no data, and writes nothing.
@@ -39,6 +40,7 @@ public final class MissingObjects {
             scheduler,
             () -> retained,
             files -> checkFilesExist(fileStore, contents, files),
+            FileBatches.LOCAL,
             _ -> {},
             _ -> {});
     verifier.verifyVersions(Map.of(pointer, retained));
@@ -51,7 +53,7 @@ public final class MissingObjects {
   }
 
   private static void checkFilesExist(
-      ObjectStore store, RestoredContents contents, Set<FileLocation> files) {
+      ObjectStore store, RestoredContents contents, Collection<FileLocation> files) {
     for (String key : files.stream().map(contents::resolveKey).distinct().toList()) {
       if (store.findSize(key).isEmpty()) {
         throw new ObjectNotFoundException(key);

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param remainingPackCount the metadata objects that are known to be still unchecked
  * @param problems some of the {@code problemCount} missing or corrupt references
+ * @param cursor a {@link VerificationCursor}, from which a verification of the warehouse can resume
  */
 public record VerificationReport(
     long versionCount,
@@ -15,7 +16,8 @@ public record VerificationReport(
     long byteCount,
     long remainingPackCount,
     long problemCount,
-    List<String> problems) {
+    List<String> problems,
+    String cursor) {
   public VerificationReport {
     problems = List.copyOf(problems);
   }

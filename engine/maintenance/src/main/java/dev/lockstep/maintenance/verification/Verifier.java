@@ -2,6 +2,7 @@ package dev.lockstep.maintenance.verification;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.commit.retention.VersionSet;
@@ -24,14 +25,17 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.maintenance.MaintenanceContext;
 import dev.lockstep.maintenance.backup.StoredSchedule;
+import dev.lockstep.maintenance.proto.FileTask;
+import dev.lockstep.maintenance.proto.FileTaskResult;
+import dev.lockstep.maintenance.task.FileBatches;
+import dev.lockstep.maintenance.task.FileTaskPool;
 import dev.lockstep.scan.file.RestoredContents;
 import dev.lockstep.storage.ObjectStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +54,6 @@ import java.util.function.Supplier;
 public final class Verifier {
   private static final int MAX_CONCURRENT_READS = 32;
 
-  // A small file takes one slot, and any other object its share of the concurrent reads.
-  private static final int MAX_SLOT_COUNT = 512;
-  private static final int MAX_SMALL_BYTES = 512 << 10;
-
   private static final int MAX_REPORTED_PROBLEMS = 100;
   private static final int VERSION_PAGE_SIZE = 10_000;
   private static final int MAX_PENDING_FILES = 200_000;
@@ -70,19 +70,16 @@ public final class Verifier {
       this.versions = versions;
     }
 
-    /** The size of a pack is unknown. */
-    int countSlots() {
-      FileLocation file = files.iterator().next();
-      return file.isPacked() || file.length() > MAX_SMALL_BYTES
-          ? MAX_SLOT_COUNT / MAX_CONCURRENT_READS
-          : 1;
+    String getKey() {
+      return files.iterator().next().objectKey();
     }
   }
 
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Supplier<VersionSet> retainedReader;
-  private final Consumer<Set<FileLocation>> objectCheck;
+  private final ObjectChecks checks;
+  private final FileBatches batches;
   private final Consumer<String> damageListener;
   private final Consumer<VerificationReport> progressListener;
 
@@ -92,7 +89,7 @@ public final class Verifier {
           Comparator.comparingLong(PackId::sequence).reversed().thenComparing(PackId::checkpoint));
 
   private final Map<PackId, CompletableFuture<byte[]>> packReads = new HashMap<>();
-  private final Map<String, DataObject> pendingObjects = new LinkedHashMap<>();
+  private final Map<String, DataObject> pendingObjects = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
   private long pendingFileCount;
   private long versionCount;
@@ -102,25 +99,37 @@ public final class Verifier {
   private long problemCount;
   private long checkCount;
 
+  /** What an earlier run has checked, and what this one has. */
+  private VerificationCursor resumedCursor = VerificationCursor.START;
+
+  private VerificationCursor cursor = VerificationCursor.START;
+  private long firstSequence;
+
+  /** The newest pack whose files are not all checked. */
+  private long batchSequence;
+
   /**
    * Creates a verifier.
    *
    * @param retainedReader returns the versions whose objects must still exist
    * @param objectCheck throws if the files of one object are missing or corrupt; it runs
    *     concurrently
+   * @param batches lets other nodes check objects first
    * @param damageListener receives the key of each object that has a problem
    */
   public Verifier(
       ObjectStore store,
       Scheduler scheduler,
       Supplier<VersionSet> retainedReader,
-      Consumer<Set<FileLocation>> objectCheck,
+      Consumer<Collection<FileLocation>> objectCheck,
+      FileBatches batches,
       Consumer<String> damageListener,
       Consumer<VerificationReport> progressListener) {
     this.store = store;
     this.scheduler = scheduler;
     this.retainedReader = retainedReader;
-    this.objectCheck = objectCheck;
+    this.checks = new ObjectChecks(scheduler, objectCheck);
+    this.batches = batches;
     this.damageListener = damageListener;
     this.progressListener = progressListener;
   }
@@ -130,26 +139,30 @@ public final class Verifier {
    * would let frequent runs keep them from ever expiring.
    */
   public static VerificationReport verifyWarehouse(
+      MaintenanceContext context, Consumer<VerificationReport> progressListener) {
+    return verifyWarehouse(context, FileTaskPool.NONE, VerificationCursor.START, progressListener);
+  }
+
+  /**
+   * Like the other overload, with other nodes, and without the files that {@code resumed} covers.
+   */
+  public static VerificationReport verifyWarehouse(
       MaintenanceContext context,
+      FileTaskPool pool,
+      VerificationCursor resumed,
       Consumer<VerificationReport> progressListener,
       Runnable... extraChecks) {
-    RestoredContents restoredContents = new RestoredContents(context.store());
     Verifier verifier =
         new Verifier(
             context.store(),
             context.scheduler(),
             context.retention()::readRetainedVersions,
-            files ->
-                FileVerifier.verifyObject(
-                    context.store(),
-                    files,
-                    file ->
-                        FileVerifier.verifyImported(
-                            context.store(),
-                            FileVerifier.addBlockChecksums(context.store(), file),
-                            restoredContents.resolveKey(file))),
+            createWarehouseCheck(context.store()),
+            new FileBatches(pool, /* backupUri= */ ""),
             _ -> {},
             progressListener);
+    verifier.resumedCursor = resumed;
+    verifier.cursor = resumed;
     VersionSet retained = context.retention().readRetainedVersions();
     RootPointer pointer = context.heads().readFromCatalog();
     try (var _ = context.snapshots().openConfirmed(pointer)) {
@@ -171,6 +184,25 @@ public final class Verifier {
     return verifier.createReport();
   }
 
+  /** Runs a task of another node's verification of the warehouse. */
+  public static FileTaskResult runTask(MaintenanceContext context, FileTask task) {
+    return new ObjectChecks(context.scheduler(), createWarehouseCheck(context.store()))
+        .runTask(task, _ -> true);
+  }
+
+  private static Consumer<Collection<FileLocation>> createWarehouseCheck(ObjectStore store) {
+    RestoredContents restoredContents = new RestoredContents(store);
+    return files ->
+        FileVerifier.verifyObject(
+            store,
+            files,
+            file ->
+                FileVerifier.verifyImported(
+                    store,
+                    FileVerifier.addBlockChecksums(store, file),
+                    restoredContents.resolveKey(file)));
+  }
+
   /** Checks each head, and the given versions of its index. */
   public void verifyVersions(Map<RootPointer, VersionSet> versionsByHead) {
     versionsByHead.forEach(
@@ -179,6 +211,8 @@ public final class Verifier {
           enqueue(pointer.head(), new Visit(NodeKind.OTHER, latest));
           checkReference(latest, () -> enqueueVersions(pointer, versions));
         });
+    firstSequence = frontier.isEmpty() ? 0 : frontier.firstKey().sequence();
+    batchSequence = firstSequence;
     while (!frontier.isEmpty()) {
       frontier.keySet().stream().limit(MAX_CONCURRENT_READS).forEach(this::startPackRead);
       var pack = requireNonNull(frontier.firstEntry());
@@ -191,7 +225,7 @@ public final class Verifier {
         verifyPendingFiles();
       }
       if (++metadataObjectCount % 1_000 == 0) {
-        progressListener.accept(createReport());
+        reportProgress();
       }
     }
     verifyPendingFiles();
@@ -250,54 +284,73 @@ public final class Verifier {
             node.getChildren().get(i), new Visit(visit.kind.getChildKind(node, i), visit.versions));
       }
       for (FileEntry entry : visit.kind.getEntries(node)) {
-        entry.content().listFiles().forEach(file -> addPendingFile(file, visit.versions));
+        entry.content().listFiles().forEach(file -> addPendingFile(pack, file, visit.versions));
       }
     }
   }
 
-  private void addPendingFile(FileLocation file, Range<Long> versions) {
+  private void addPendingFile(PackId pack, FileLocation file, Range<Long> versions) {
+    if (resumedCursor.covers(pack.sequence(), file.objectKey())) {
+      return;
+    }
     DataObject object =
         pendingObjects.computeIfAbsent(file.objectKey(), _ -> new DataObject(versions));
     object.versions = object.versions.span(versions);
     pendingFileCount += object.files.add(file) ? 1 : 0;
   }
 
-  /**
-   * Starts a check whenever the oldest has ended, so that no round trip waits for a whole batch.
-   */
   private void verifyPendingFiles() {
-    Deque<RunningCheck> checks = new ArrayDeque<>();
-    int slotCount = 0;
-    for (DataObject object : pendingObjects.values()) {
-      while (slotCount + object.countSlots() > MAX_SLOT_COUNT) {
-        slotCount -= checks.getFirst().object.countSlots();
-        finishCheck(checks.removeFirst());
-      }
-      slotCount += object.countSlots();
-      checks.add(
-          new RunningCheck(
-              object,
-              CompletableFuture.runAsync(() -> objectCheck.accept(object.files), scheduler)));
-    }
-    checks.forEach(this::finishCheck);
-    progressListener.accept(createReport());
+    List<DataObject> objects = List.copyOf(pendingObjects.values());
+    // A pack and its checkpoint share a sequence, so the next one's may have been walked in part.
+    long nextSequence = frontier.isEmpty() ? -1 : frontier.firstKey().sequence();
+    BitSet checkedIndexes = new BitSet();
+    batches.runJob(
+        FileTask.Kind.VERIFY_OBJECTS,
+        objects,
+        object -> FileBatches.createItem(object.files).build(),
+        batch -> {
+          checkLocally(batch.unfinished());
+          for (DataObject object : batch.items()) {
+            fileCount += object.files.size();
+            byteCount += object.files.stream().mapToLong(FileLocation::length).sum();
+          }
+          checkedIndexes.set(batch.startIndex(), batch.startIndex() + batch.items().size());
+          int checkedCount = checkedIndexes.nextClearBit(0);
+          if (checkedCount > 0) {
+            advanceCursor(nextSequence + 1, objects.get(checkedCount - 1).getKey());
+          }
+          reportProgress();
+        },
+        this::reportProgress);
+    batchSequence = nextSequence;
+    advanceCursor(nextSequence + 1, "");
+    reportProgress();
     pendingObjects.clear();
     pendingFileCount = 0;
   }
 
-  private record RunningCheck(DataObject object, CompletableFuture<?> result) {}
-
-  private void finishCheck(RunningCheck check) {
-    Set<FileLocation> files = check.object.files;
-    checkObject(
-        files.iterator().next().objectKey(),
-        check.object.versions,
-        () -> scheduler.getResult(check.result));
-    fileCount += files.size();
-    byteCount += files.stream().mapToLong(FileLocation::length).sum();
-    if (++checkCount % MAX_CONCURRENT_READS == 0) {
-      progressListener.accept(createReport());
+  /** A resumed run must find a problem again, so the cursor stays before the first. */
+  private void advanceCursor(long lastSequence, String lastKey) {
+    if (problemCount == 0) {
+      cursor =
+          cursor.advanceTo(
+              new VerificationCursor(firstSequence, batchSequence, lastSequence, lastKey));
     }
+  }
+
+  private void checkLocally(List<DataObject> objects) {
+    checks.checkObjects(
+        Lists.transform(objects, object -> object.files),
+        (index, check) -> {
+          checkObject(objects.get(index).getKey(), objects.get(index).versions, check);
+          if (++checkCount % MAX_CONCURRENT_READS == 0) {
+            reportProgress();
+          }
+        });
+  }
+
+  private void reportProgress() {
+    progressListener.accept(createReport());
   }
 
   /** Like {@link #checkReference}, for a check that reads only the object {@code key}. */
@@ -335,6 +388,7 @@ public final class Verifier {
         byteCount,
         frontier.size(),
         problemCount,
-        problems);
+        problems,
+        cursor.format());
   }
 }

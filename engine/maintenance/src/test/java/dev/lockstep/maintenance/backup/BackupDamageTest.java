@@ -13,6 +13,7 @@ import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.proto.BackupManifest;
 import dev.lockstep.maintenance.proto.ImportedFile;
 import dev.lockstep.maintenance.proto.IndexedBackup;
+import dev.lockstep.maintenance.task.FileTaskPool;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
 import dev.lockstep.storage.ObjectSummary;
@@ -199,7 +200,8 @@ class BackupDamageTest extends BackupFixture {
               () -> accessSnapshot,
               Optional::empty,
               List::of,
-              directory);
+              directory,
+              FileTaskPool.NONE);
       service.createBackup(LOCATION, _ -> {});
       assertThat(service.verifyBackups(LOCATION, _ -> {}).problems()).isEmpty();
     }

@@ -19,6 +19,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.input.parquet.ParquetImporter;
 import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.MaintenanceContext;
+import dev.lockstep.maintenance.task.FileTaskPool;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
@@ -51,6 +52,7 @@ abstract class BackupFixture {
   volatile Consumer<String> putListener = _ -> {};
   ByteString accessSnapshot = ByteString.EMPTY;
   List<String> nodeAddresses = List.of();
+  FileTaskPool pool = FileTaskPool.NONE;
   MaintainedWarehouse warehouse;
   BackupService backups;
   TableName table;
@@ -88,7 +90,9 @@ abstract class BackupFixture {
         () -> accessSnapshot,
         Optional::empty,
         () -> nodeAddresses,
-        directory);
+        directory,
+        (tasks, resultListener, waitListener) ->
+            pool.runTasks(tasks, resultListener, waitListener));
   }
 
   /** Overwrites {@code uri} with a file that has one row, and imports it. */

@@ -15,6 +15,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.maintenance.MaintainedWarehouse;
+import dev.lockstep.maintenance.task.FileTaskPool;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.ObjectStore;
@@ -68,7 +69,8 @@ class BackupTest extends BackupFixture {
                 () -> accessSnapshot,
                 Optional::empty,
                 List::of,
-                directory)
+                directory,
+                FileTaskPool.NONE)
             .createBackup(LOCATION, _ -> {});
 
     assertThat(progress.copiedObjectCount()).isPositive().isEqualTo(copyCount.get());

@@ -20,6 +20,7 @@ import dev.lockstep.maintenance.MaintainedWarehouse;
 import dev.lockstep.maintenance.backup.BackupLocations;
 import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.maintenance.compaction.RetainedImportScanner;
+import dev.lockstep.maintenance.task.FileTaskPool;
 import dev.lockstep.staging.Stager;
 import dev.lockstep.storage.InMemoryObjectStore;
 import dev.lockstep.storage.StoreLocation;
@@ -176,7 +177,8 @@ class OldImportTest {
             () -> ByteString.EMPTY,
             Optional::empty,
             List::of,
-            directory);
+            directory,
+            FileTaskPool.NONE);
     backups.createBackup(uri, _ -> {});
     warehouse.context.retention().createTag("before", warehouse.getLatest().getVersion());
     dropTable();

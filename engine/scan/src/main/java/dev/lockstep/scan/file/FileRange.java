@@ -22,8 +22,13 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
   /** Up to this size, one request caches the page indexes of all row groups for all lookups. */
   static final int MAX_SHARED_INDEX_BYTES = 128 << 10;
 
+  private static final int MAX_WHOLE_IMPORT_BYTES = 128 << 10;
+
   /** Like {@link #ofFooter}, with the page index unless that is large. This saves a round trip. */
   static FileRange ofMetadata(DataFile file) {
+    if (isSmallImport(file.location())) {
+      return new FileRange(file.location(), 0, file.location().length(), null);
+    }
     FileRange footer = ofFooter(file.location());
     int indexBytes = file.pageIndexBytes();
     return footer.isWholeFile() || indexBytes == 0 || indexBytes > MAX_SHARED_INDEX_BYTES
@@ -33,6 +38,13 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
             ParquetTail.alignSealedStart(footer.start, footer.start - indexBytes),
             footer.end,
             null);
+  }
+
+  /** Such a file comes with its footer, which costs less than a second request. */
+  static boolean isSmallImport(FileLocation location) {
+    return location.length() <= MAX_WHOLE_IMPORT_BYTES
+        && location.isImported()
+        && !location.lacksBlockChecksums();
   }
 
   /** Returns the range that holds the footer: the tail of a large file, or all of a small one. */
@@ -50,6 +62,10 @@ public record FileRange(FileLocation location, long start, long end, @Nullable P
 
   public boolean isWholeFile() {
     return location.tail() == null;
+  }
+
+  boolean hasAllBytes() {
+    return start == 0 && end == location.length();
   }
 
   public int getLength() {

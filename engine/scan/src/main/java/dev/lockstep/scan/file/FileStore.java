@@ -178,7 +178,7 @@ public final class FileStore {
   }
 
   private void cacheContent(FileRange range, byte[] content, FetchMode mode) {
-    if (range.isWholeFile()) {
+    if (range.hasAllBytes() && mayBeInMemory(range.location())) {
       smallFiles.addFile(range.location(), content);
     }
     if (mode.writesToDisk()
@@ -224,9 +224,10 @@ public final class FileStore {
     return mayBeInMemory(location) && smallFiles.containsFile(location);
   }
 
-  /** A file that is fetched in ranges is in memory, as a whole, only if its writer pushed it. */
+  /** Any other file is fetched in ranges, and in memory as a whole only if its writer pushed it. */
   private static boolean mayBeInMemory(FileLocation location) {
     return location.tail() == null
+        || FileRange.isSmallImport(location)
         || (!location.isImported() && location.length() <= DataPack.MAX_PUSHED_FILE_BYTES);
   }
 
@@ -324,7 +325,7 @@ public final class FileStore {
             : null;
     if (content == null) {
       content = disk.read(range.computeCacheName(), range.getLength());
-      if (content != null && range.isWholeFile()) {
+      if (content != null && range.hasAllBytes() && mayBeInMemory(range.location())) {
         smallFiles.addFile(range.location(), content);
       }
     }

@@ -2,6 +2,8 @@ package dev.lockstep.scan.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.lockstep.format.table.FileLocation;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -136,6 +138,12 @@ public final class SmallFileCache {
 
   private static byte[] encodeHeader(FileLocation location) {
     byte[] key = location.objectKey().getBytes(UTF_8);
+    FileLocation.Tail tail = location.tail();
+    if (tail != null && location.isImported()) {
+      // The object can be replaced and imported again.
+      key =
+          Bytes.concat(key, Ints.toByteArray(tail.checksum()), tail.blockChecksums().toByteArray());
+    }
     return ByteBuffer.allocate(FIXED_HEADER_BYTES + key.length)
         .putInt(location.checksum())
         .putLong(location.offset())

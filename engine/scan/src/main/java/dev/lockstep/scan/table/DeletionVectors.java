@@ -157,7 +157,11 @@ public final class DeletionVectors {
     long selectedCount = (long) segment.getRowCount() - excluded.getRowCount();
     boolean isCheap = selectedCount * changes.size() <= MAX_REPEATED_TESTS;
     boolean skipsMostRows = selectedCount <= segment.getRowCount() / MIN_ROWS_PER_SELECTED_ROW;
-    return (isCheap && skipsMostChanges) || (skipsMostRows && (isCheap || isExpensive(allChanges)))
+    // A memo takes a lookup for each row or each newer key, and the next commit outdates it.
+    boolean isMemoCostly =
+        countRows(changes) >= MIN_ROWS_PER_SELECTED_ROW * selectedCount + MIN_SHARED_CHANGE_ROWS;
+    return (isCheap && skipsMostChanges)
+            || (skipsMostRows && (isCheap || isExpensive(allChanges) || isMemoCostly))
         ? applyChanges(entry, segment, memo, changes, filter, excluded)
         : null;
   }

@@ -169,7 +169,10 @@ public final class DdlExecutor {
             name, tableId, schema.rollups().isEmpty() ? schema : schema.replaceRollups(List.of()));
     workspace.addDefinitionChange(new Change.CreateTable(name, table.id(), table.schema()));
     replaced.ifPresent(materializedViews::transferViews);
-    return table;
+    // A view with an archive refuses the writers of the schema before it.
+    return replaced.filter(old -> !old.schema().listArchivedRollups().isEmpty()).isPresent()
+        ? workspace.resolveTable(name)
+        : table;
   }
 
   /** Returns the archive of {@code rollup}, a view in {@code dataset}, without its groups. */

@@ -8,19 +8,52 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A command that runs a long task on a node, and prints its progress. */
 abstract class TaskCommand extends ClientCommand {
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
   final ObjectNode runTask(ApiClient client, String path) throws IOException {
     return runTask(client, path, ApiClient.JSON.createObjectNode());
   }
 
-  /** Returns the task's result. A stream that ends without one is a failure. */
   final ObjectNode runTask(ApiClient client, String path, JsonNode request) throws IOException {
-    try (InputStream body = client.openStream("POST", path, request);
+    return runTask(client, _ -> path, request);
+  }
+
+  /**
+   * Returns the task's result. If its node stops, another one continues it: every task is
+   * idempotent.
+   *
+   * @param paths returns the path for the last progress, which is empty at first
+   */
+  final ObjectNode runTask(ApiClient client, Function<JsonNode, String> paths, JsonNode request)
+      throws IOException {
+    ObjectNode progress = ApiClient.JSON.createObjectNode();
+    for (int failureCount = 1; ; failureCount++) {
+      JsonNode previous = progress.deepCopy();
+      ObjectNode result =
+          readResult(client.openStream("POST", paths.apply(progress), request), progress);
+      if (result != null) {
+        return result;
+      }
+      if (failureCount == MAX_ATTEMPT_COUNT || progress.equals(previous)) {
+        throw new LockstepException(
+            ErrorCode.UNAVAILABLE, "the node stopped before the task finished");
+      }
+      printProgress("the node stopped; resuming");
+    }
+  }
+
+  /** Returns null if {@code response} ends early. It keeps the last line in {@code progress}. */
+  private @Nullable ObjectNode readResult(InputStream response, ObjectNode progress) {
+    try (response;
         MappingIterator<JsonNode> lines =
-            ApiClient.JSON.readerFor(JsonNode.class).readValues(body)) {
+            ApiClient.JSON.readerFor(JsonNode.class).readValues(response)) {
       while (lines.hasNextValue()) {
         JsonNode line = lines.nextValue();
         if (line.get("result") instanceof ObjectNode result) {
@@ -29,20 +62,23 @@ abstract class TaskCommand extends ClientCommand {
         if (line.has("error")) {
           throw ClusterHttpClient.parseError(line.path("error"));
         }
+        progress.setAll(line.withObjectProperty("progress"));
         printProgress(
-            line.path("progress")
+            progress
                 .propertyStream()
-                .filter(field -> field.getValue().isNumber())
-                .map(field -> field.getKey() + "=" + field.getValue())
+                .filter(field -> field.getValue().isValueNode())
+                .map(field -> field.getKey() + "=" + field.getValue().asText())
                 .collect(Collectors.joining(" ")));
       }
+      return null;
+    } catch (IOException _) {
+      return null;
     }
-    throw new LockstepException(ErrorCode.UNAVAILABLE, "the node stopped before the task finished");
   }
 
   /** Prints a verification's report, and throws if it has a problem. */
   final void printVerification(ObjectNode report) {
-    report.remove("remaining_pack_count");
+    report.remove(List.of("remaining_pack_count", "cursor"));
     report.remove("problems").forEach(problem -> printProgress(problem.asText()));
     printObject(report);
     long problemCount = report.required("problem_count").asLong();

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.GenericManifestFile;
 import org.apache.iceberg.ManifestFile;
@@ -37,6 +38,10 @@ final class SharedChunks {
   private static final int MAX_ENTRY_COUNT = 4 * MEAN_ENTRY_COUNT;
   private static final int MAX_CONCURRENT_READS = 64;
   private static final int MAX_CONCURRENT_WRITES = 8;
+
+  /** A node runs two tasks at a time. */
+  private static final int CHUNKS_PER_TASK = MAX_CONCURRENT_WRITES / 2;
+
   private static final long MAX_CACHED_RECORD_COUNT = 200_000;
   private static final String DESCRIPTION_NAME = "description.json";
 
@@ -57,6 +62,7 @@ final class SharedChunks {
 
   private final ObjectStore store;
   private final FileExporter files;
+  private final Consumer<List<ChunkTask>> taskRunner;
 
   /** Cleanup deletes no chunk whose entries a retained version has. */
   private final Cache<ExportChunk, Description> descriptions =
@@ -65,7 +71,9 @@ final class SharedChunks {
           .weigher((ExportChunk _, Description description) -> 10 + description.deletes().size())
           .build();
 
-  SharedChunks(ObjectStore store, FileExporter files) {
+  /** {@code taskRunner} has other nodes call {@link #writeChunks}, and may leave tasks undone. */
+  SharedChunks(ObjectStore store, FileExporter files, Consumer<List<ChunkTask>> taskRunner) {
+    this.taskRunner = taskRunner;
     this.store = store;
     this.files = files;
   }
@@ -100,11 +108,14 @@ final class SharedChunks {
             .stream(),
         (known, description) ->
             description.ifPresentOrElse(exported::add, () -> missing.add(known)));
-    missing.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_WRITES, unknown -> writeChunk(request, unknown, writer)))
-        .forEach(exported::add);
+    List<List<FileEntry>> missingRuns = Lists.transform(missing, Run::entries);
+    if (missing.size() > MAX_CONCURRENT_WRITES) {
+      taskRunner.accept(
+          Lists.partition(missingRuns, CHUNKS_PER_TASK).stream()
+              .map(part -> ChunkTask.of(request, part))
+              .toList());
+    }
+    exported.addAll(writeChunks(request, missingRuns, writer));
     return new Result(
         exported.stream()
             .map(Description::manifest)
@@ -113,6 +124,17 @@ final class SharedChunks {
             .toList(),
         exported.stream().flatMap(description -> description.deletes().stream()).toList(),
         otherEntries);
+  }
+
+  /** Returns the export of each of {@code runs}, and writes those that are not stored. */
+  List<Description> writeChunks(
+      FileExporter.Request request, List<List<FileEntry>> runs, MetadataWriter writer) {
+    return runs.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_WRITES,
+                run -> writeChunk(request, new Run(nameChunk(request, run), run), writer)))
+        .toList();
   }
 
   /**

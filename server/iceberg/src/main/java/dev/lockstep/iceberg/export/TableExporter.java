@@ -4,20 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.Empty;
+import dev.lockstep.commit.retention.SnapshotLease;
+import dev.lockstep.commit.retention.SnapshotResolver;
+import dev.lockstep.commit.retention.VersionSelector;
 import dev.lockstep.common.Futures;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.data.ExportPrefix;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
+import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.Maintenance;
 import dev.lockstep.query.QueryEngine;
+import dev.lockstep.server.ClusterTasks;
+import dev.lockstep.server.NodeServices;
 import dev.lockstep.storage.ObjectAlreadyExistsException;
 import dev.lockstep.storage.ObjectNotFoundException;
 import dev.lockstep.storage.ObjectStore;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +58,58 @@ public final class TableExporter {
           .weigher((String _, TableExport export) -> export.metadataJson().length())
           .buildAsync();
 
+  /** Creates an exporter that gives no work to other nodes. */
   public TableExporter(ObjectStore store, QueryEngine engine, Maintenance maintenance) {
+    this(store, new FileExporter(store, engine, maintenance), _ -> {});
+  }
+
+  private TableExporter(
+      ObjectStore store, FileExporter files, Consumer<List<ChunkTask>> taskRunner) {
     this.store = store;
-    this.files = new FileExporter(store, engine, maintenance);
-    this.chunks = new SharedChunks(store, files);
+    this.files = files;
+    this.chunks = new SharedChunks(store, files, taskRunner);
+  }
+
+  /** Returns the exporter of a node, which shares large exports with the maintenance nodes. */
+  public static TableExporter start(NodeServices services) {
+    ObjectStore store = services.backends().store();
+    TableExporter exporter =
+        new TableExporter(
+            store,
+            new FileExporter(store, services.engine(), services.maintenance()),
+            tasks -> runTasks(services.tasks(), tasks));
+    services
+        .tasks()
+        .registerHandler(
+            ChunkTask.WRITE_CHUNKS, task -> exporter.runTask(services.resolver(), task));
+    return exporter;
+  }
+
+  /** This node then writes what is left, and so reports a lasting error itself. */
+  private static void runTasks(ClusterTasks cluster, List<ChunkTask> tasks) {
+    try {
+      cluster.runTasks(ChunkTask.WRITE_CHUNKS, tasks, _ -> {});
+    } catch (LockstepException e) {
+      LOG.info("other nodes did not finish an export: code={}", e.getCode());
+    }
+  }
+
+  private Empty runTask(SnapshotResolver resolver, ChunkTask task) {
+    try (SnapshotLease lease = resolver.openSnapshot(new VersionSelector.Exact(task.version()))) {
+      Table table = lease.getSnapshot().getTable(new TableName(task.dataset(), task.table()));
+      List<List<FileEntry>> runs = task.decodeRuns();
+      // No other entry removes a row of a chunk.
+      Set<Long> unchangedIds =
+          runs.stream().flatMap(List::stream).map(FileEntry::id).collect(Collectors.toSet());
+      var _ =
+          chunks.writeChunks(
+              new FileExporter.Request(
+                  lease.getSnapshot(), table, unchangedIds, task.padsColumns()),
+              runs,
+              new MetadataWriter(
+                  store, new ExportPrefix(task.version(), table.getId()), table.getSchema()));
+      return Empty.getDefaultInstance();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.lockstep.server.api;
 
 import dev.lockstep.maintenance.Maintenance;
+import dev.lockstep.maintenance.verification.VerificationCursor;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.server.auth.TokenStore;
 import dev.lockstep.server.http.Exchange;
@@ -38,8 +39,13 @@ final class MaintenanceApi {
   }
 
   private void verify(Exchange exchange) throws IOException {
+    VerificationCursor resumed =
+        exchange
+            .findQueryParameter("resume")
+            .map(VerificationCursor::parse)
+            .orElse(VerificationCursor.START);
     TaskResponses.runTask(
-        exchange, progress -> maintenance.verify(progress::accept, tokens::verifyObjects));
+        exchange, progress -> maintenance.verify(resumed, progress::accept, tokens::verifyObjects));
   }
 
   private void previewCleanup(Exchange exchange) throws IOException {

@@ -11,6 +11,7 @@ import dev.lockstep.duckdb.process.Supervisor;
 import dev.lockstep.format.data.StagingPrefix;
 import dev.lockstep.format.pack.PackId;
 import dev.lockstep.maintenance.MaintenanceMetrics;
+import dev.lockstep.maintenance.backup.BackupService;
 import dev.lockstep.query.QueryEngine;
 import dev.lockstep.query.fragment.FragmentMetrics;
 import dev.lockstep.server.service.Admission;
@@ -157,6 +158,13 @@ public final class ComponentMetrics {
         "resident_view_loads",
         "Loads of a view's resident groups from the files",
         () -> engine.getMetrics().residentViewLoadCount());
+  }
+
+  public static void registerBackups(NodeMetrics metrics, BackupService backups) {
+    metrics.addGauge(
+        "last_backup.seconds",
+        "Unix time of the newest scheduled backup that this node has seen",
+        backups::getLastBackupEpochSecond);
   }
 
   public static void registerMaintenance(NodeMetrics metrics, MaintenanceMetrics source) {

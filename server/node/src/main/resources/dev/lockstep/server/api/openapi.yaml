@@ -697,6 +697,8 @@ paths:
     post:
       operationId: verify
       summary: Check every object that a retained version references.
+      parameters:
+        - {name: resume, in: query, schema: {type: string}, description: "The last `cursor` in the progress of an interrupted run, whose files are not checked again."}
       responses:
         "200": {$ref: "#/components/responses/Progress"}
         default: {$ref: "#/components/responses/Error"}
