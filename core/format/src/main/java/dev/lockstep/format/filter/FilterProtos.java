@@ -1,4 +1,6 @@
 package dev.lockstep.format.filter;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 
 import com.google.common.collect.Lists;
 import dev.lockstep.format.Messages;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class FilterProtos {
   /** The tags and lengths around the values of a comparison. */
   private static final long BYTES_PER_RANGE = 14;
+
+  /** The most levels of AND and OR that {@link Messages} parses, also inside a restore. */
+  static final int MAX_ENCODED_DEPTH = 51;
 
   private FilterProtos() {}
 
@@ -38,11 +43,16 @@ final class FilterProtos {
     return bound == null ? 0 : bound.getLength();
   }
 
+  /** The sequencer stores a predicate without decoding it, so this refuses what no reader could. */
   static SchemaProtos.Filter toProto(Filter filter) {
+    return toProto(filter, MAX_ENCODED_DEPTH);
+  }
+
+  private static SchemaProtos.Filter toProto(Filter filter, int maxDepth) {
     var proto = SchemaProtos.Filter.newBuilder();
     switch (filter) {
-      case Filter.And(var operands) -> proto.setAnd(toProto(operands));
-      case Filter.Or(var operands) -> proto.setOr(toProto(operands));
+      case Filter.And(var operands) -> proto.setAnd(toProto(operands, maxDepth));
+      case Filter.Or(var operands) -> proto.setOr(toProto(operands, maxDepth));
       case Filter.IsNull(int columnId) -> proto.setIsNull(columnId);
       case Filter.Range(
               int columnId,
@@ -62,9 +72,14 @@ final class FilterProtos {
     return proto.build();
   }
 
-  private static SchemaProtos.Filter.Operands toProto(List<Filter> operands) {
+  private static SchemaProtos.Filter.Operands toProto(List<Filter> operands, int maxDepth) {
+    if (maxDepth == 0) {
+      throw new LockstepException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a predicate has more than %d levels of AND and OR".formatted(MAX_ENCODED_DEPTH));
+    }
     return SchemaProtos.Filter.Operands.newBuilder()
-        .addAllOperands(operands.stream().map(FilterProtos::toProto).toList())
+        .addAllOperands(operands.stream().map(operand -> toProto(operand, maxDepth - 1)).toList())
         .build();
   }
 
