@@ -1,5 +1,8 @@
 package dev.lockstep.commit;
+import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
+import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.intent.ChangeSetSignatures;
 import dev.lockstep.commit.intent.ScopedKey;
@@ -23,11 +26,12 @@ public final class Attempt implements AutoCloseable {
   private final StagingPrefix stagingPrefix;
   private final @Nullable Fingerprint fingerprint;
   private final long ownerToken;
-  private final long epoch;
   private final boolean canAttachDataPack;
   private final ClientConnection connection;
   private final Consumer<Attempt> abandonAction;
   private final AtomicBoolean isFinished = new AtomicBoolean();
+  private volatile long epoch;
+  private volatile @Nullable OpenRequest deferredOpen;
   private volatile boolean isSuperseded;
   private List<LockedRow> writtenRows = List.of();
 
@@ -115,6 +119,29 @@ public final class Attempt implements AutoCloseable {
   /** Returns an epoch from which on every sequencer knows this attempt or its resolution. */
   long getEpoch() {
     return epoch;
+  }
+
+  /** Returns whether no intent is known to cover the attempt; see {@link Committer#deferAttempt}. */
+  public boolean isDeferred() {
+    return deferredOpen != null;
+  }
+
+  @Nullable OpenRequest getDeferredOpen() {
+    return deferredOpen;
+  }
+
+  void setDeferredOpen(OpenRequest open) {
+    deferredOpen = open;
+    epoch = open.getTicket().getEpoch();
+  }
+
+  void replaceTicket(OpenTicket ticket) {
+    setDeferredOpen(requireNonNull(deferredOpen).toBuilder().setTicket(ticket).build());
+  }
+
+  void markOpened(long openingEpoch) {
+    epoch = openingEpoch;
+    deferredOpen = null;
   }
 
   /** Returns whether the sequencer offered to store the data pack. */

@@ -1,4 +1,10 @@
 package dev.lockstep.commit;
+import static dev.lockstep.commit.ResponseReader.createError;
+import static dev.lockstep.commit.ResponseReader.readOutcome;
+import static dev.lockstep.commit.ResponseReader.createDiscardedError;
+import dev.lockstep.commit.request.Responses;
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
+import dev.lockstep.commit.request.WriterDigester;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
@@ -73,6 +79,7 @@ public final class Committer {
   private final ObjectStore store;
   private final DataPackUploader uploader;
   private final WriterDigester digester;
+  private final DeferredOpener opener;
   private final NodeReader nodeReader;
   private final Scheduler scheduler;
   private final String principal;
@@ -92,6 +99,7 @@ public final class Committer {
     this.store = store;
     this.uploader = new DataPackUploader(store, scheduler);
     this.digester = new WriterDigester();
+    this.opener = new DeferredOpener(client, renewer, scheduler);
     this.nodeReader = nodeReader;
     this.scheduler = scheduler;
     this.principal = ScopedKey.SHARED_PRINCIPAL;
@@ -105,6 +113,7 @@ public final class Committer {
     this.store = shared.store;
     this.uploader = shared.uploader;
     this.digester = shared.digester;
+    this.opener = shared.opener;
     this.nodeReader = shared.nodeReader;
     this.scheduler = shared.scheduler;
     this.principal = principal;
@@ -134,12 +143,47 @@ public final class Committer {
    */
   public OpenResult openAttempt(
       String key, Fingerprint fingerprint, String dataset, ClientConnection connection) {
-    return sendOpen(
-        createOpenRequest(scopeKey(key))
-            .setFingerprint(fingerprint.value())
-            .setDataset(Identifiers.normalize(dataset)),
-        0,
-        connection);
+    return sendOpen(createOpenRequest(key, fingerprint, dataset), 0, connection);
+  }
+
+  /**
+   * Like {@link #openAttempt(String, Fingerprint, String, ClientConnection)}, but may send nothing
+   * yet, so that a small commit takes one request. While the attempt {@link Attempt#isDeferred}, its
+   * key may have an outcome, and {@link #completeOpen} must precede the storing of any object.
+   */
+  public OpenResult deferAttempt(
+      String key, Fingerprint fingerprint, String dataset, ClientConnection connection) {
+    OpenRequest.Builder open = createOpenRequest(key, fingerprint, dataset);
+    Optional<OpenTicket> ticket = opener.findTicket();
+    if (ticket.isEmpty()) {
+      return sendOpen(open, 0, connection);
+    }
+    String attemptId = StagingPrefix.generate(scheduler.getRandom()).attemptId();
+    SequencerResponse assumed =
+        Responses.createOpened(attemptId).toBuilder().setAcceptsDataPack(true).build();
+    Attempt attempt = createAttempt(open, fingerprint, assumed, connection);
+    attempt.setDeferredOpen(open.setAttemptId(attemptId).setTicket(ticket.get()).build());
+    return new OpenResult.Opened(attempt);
+  }
+
+  /**
+   * Makes the intent of {@code attempt} durable. Thread-safe.
+   *
+   * @throws LockstepException if it stays deferred, as when its key has an outcome
+   */
+  public void completeOpen(Attempt attempt) {
+    synchronized (attempt) {
+      if (!attempt.isDeferred()) {
+        return;
+      }
+      SequencerResponse response =
+          attempt.isOrphaned()
+              ? Responses.ABSENT
+              : opener.openAttempt(attempt, Deadline.createAfter(scheduler, OPEN_TIMEOUT));
+      if (!response.hasOpened()) {
+        throw response.hasError() ? createError(response) : createDiscardedError(attempt, null);
+      }
+    }
   }
 
   /** Opens an attempt under a generated key, for work that no client retries. */
@@ -251,6 +295,7 @@ public final class Committer {
    */
   public Map<ByteString, PendingRow> lockRows(
       Attempt attempt, Set<ByteString> locks, long baseVersion) {
+    completeOpen(attempt);
     LockRowsRequest.Builder request =
         LockRowsRequest.newBuilder()
             .setAttempt(attempt.toReference())
@@ -298,11 +343,14 @@ public final class Committer {
       byte[] dataPack,
       ConflictChecker checker,
       ConflictRecording recording) {
-    DataPackState state =
-        uploader.attachOrUpload(
-            attempt.getStagingPrefix(),
-            dataPack,
-            attempt.canAttachDataPack() && changeSet.canEmbedFiles());
+    boolean attaches =
+        attempt.canAttachDataPack()
+            && changeSet.canEmbedFiles()
+            && dataPack.length <= DataPackUploader.MAX_ATTACHED_PACK_BYTES;
+    if (!attaches || attempt.isOrphaned()) {
+      completeOpen(attempt);
+    }
+    DataPackState state = uploader.attachOrUpload(attempt.getStagingPrefix(), dataPack, attaches);
     return submit(attempt, changeSet, state, checker, recording);
   }
 
@@ -398,7 +446,7 @@ public final class Committer {
    * off, and cleanup then deletes those files.
    */
   public LockstepException translateFailure(Attempt attempt, LockstepException failure) {
-    if (failure.getCode() != ErrorCode.DATA_CORRUPTED) {
+    if (failure.getCode() != ErrorCode.DATA_CORRUPTED || attempt.isDeferred()) {
       return failure;
     }
     try {
@@ -407,15 +455,6 @@ public final class Committer {
       e.addSuppressed(failure);
       return e;
     }
-  }
-
-  private static LockstepException createDiscardedError(
-      Attempt attempt, @Nullable Throwable cause) {
-    return new LockstepException(
-        ErrorCode.UNAVAILABLE,
-        "the attempt with key '%s' was discarded and nothing was applied; resend the request"
-            .formatted(attempt.getKey()),
-        cause);
   }
 
   /** Returns the state of {@code key}, linearizably. */
@@ -451,12 +490,18 @@ public final class Committer {
     Deadline deadline = Deadline.createAfter(scheduler, OPEN_TIMEOUT);
     SequencerResponse response;
     do {
-      response = client.sendRequest(request, deadline, connection::isOpen);
+      response = opener.recordResponse(client.sendRequest(request, deadline, connection::isOpen));
     } while (response.hasPending() && waitsForOpenAttempt && !deadline.hasPassed());
     String key = ScopedKey.decode(open.getKey()).key();
     Fingerprint fingerprint = open.hasFingerprint() ? new Fingerprint(open.getFingerprint()) : null;
     return switch (response.getResultCase()) {
-      case OPENED -> new OpenResult.Opened(createAttempt(open, fingerprint, response, connection));
+      case OPENED -> {
+        Attempt attempt = createAttempt(open, fingerprint, response, connection);
+        if (fingerprint != null) {
+          renewer.addAttempt(attempt);
+        }
+        yield new OpenResult.Opened(attempt);
+      }
       case FINISHED -> new OpenResult.Finished(readOutcome(response, key, fingerprint));
       case PENDING ->
           throw new LockstepException(
@@ -476,25 +521,22 @@ public final class Committer {
       @Nullable Fingerprint fingerprint,
       SequencerResponse response,
       ClientConnection connection) {
-    StagingPrefix prefix = new StagingPrefix(response.getOpened());
-    Attempt attempt =
-        new Attempt(
+    return new Attempt(
             ScopedKey.decode(open.getKey()),
-            prefix,
+            new StagingPrefix(response.getOpened()),
             fingerprint,
             open.getOwnerToken(),
             response.getEpoch(),
             response.getAcceptsDataPack(),
             connection,
             this::discardAttempt);
-    if (fingerprint != null) {
-      renewer.addAttempt(attempt);
-    }
-    return attempt;
   }
 
   private void discardAttempt(Attempt attempt) {
     renewer.removeAttempt(attempt);
+    if (attempt.isDeferred()) {
+      return;
+    }
     try {
       sendAttemptRequest(
           attempt, SequencerRequest.newBuilder().setDiscard(attempt.toReference()), SHORT_TIMEOUT);
@@ -505,8 +547,7 @@ public final class Committer {
 
   private SequencerResponse sendAttemptRequest(
       Attempt attempt, SequencerRequest.Builder request, Duration timeout) {
-    return client.sendRequest(
-        request.setMinEpoch(attempt.getEpoch()).build(), Deadline.createAfter(scheduler, timeout));
+    return opener.sendRequest(attempt, request, Deadline.createAfter(scheduler, timeout));
   }
 
   /** Excludes the sequencers that were deposed before this call, whose answers could be stale. */
@@ -523,6 +564,13 @@ public final class Committer {
         .setOwnerToken(scheduler.getRandom().nextLong());
   }
 
+  private OpenRequest.Builder createOpenRequest(
+      String key, Fingerprint fingerprint, String dataset) {
+    return createOpenRequest(scopeKey(key))
+        .setFingerprint(fingerprint.value())
+        .setDataset(Identifiers.normalize(dataset));
+  }
+
   private AttemptReference createReference(String key, String attemptId) {
     return AttemptReference.newBuilder()
         .setKey(scopeKey(key).encode())
@@ -532,21 +580,6 @@ public final class Committer {
 
   private ScopedKey scopeKey(String key) {
     return new ScopedKey(principal, key);
-  }
-
-  private static Outcome readOutcome(
-      SequencerResponse response, String key, @Nullable Fingerprint expectedFingerprint) {
-    KeyOutcome recorded = KeyOutcome.fromProto(response.getFinished());
-    if (expectedFingerprint != null && !expectedFingerprint.equals(recorded.fingerprint())) {
-      throw new KeyReusedException(key, recorded);
-    }
-    return recorded.outcome();
-  }
-
-  private static LockstepException createError(SequencerResponse response) {
-    checkState(response.hasError(), "unexpected sequencer response=%s", response.getResultCase());
-    ErrorRecord error = response.getError();
-    return new LockstepException(ErrorCode.valueOf(error.getCode()), error.getMessage());
   }
 
   private SequencerRequest.Builder completeSubmit(

@@ -1,4 +1,5 @@
 package dev.lockstep.transaction;
+import dev.lockstep.commit.Committer;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -139,7 +140,8 @@ final class CommitExecution {
   /** Returns empty after a refusal that was not recorded for the key. */
   private Optional<CommitResult> runAttempt() {
     CommitTimer.enterStage(CommitTimer.Stage.OPEN);
-    return switch (openAttempt()) {
+    // Only a request with cached tables is short, and reads nothing that its intent must retain.
+    return switch (openAttempt(/* mayDefer= */ !cachedTables.isEmpty())) {
       case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
       case OpenResult.Opened(Attempt attempt) -> {
         try (attempt;
@@ -151,10 +153,24 @@ final class CommitExecution {
                     : null) {
           yield executeAndSubmit(attempt, packMemory);
         } catch (LockstepException e) {
-          throw translateFailure(e);
+          yield Optional.of(findReplay(attempt, e).orElseThrow(() -> translateFailure(e)));
         } finally {
           releaseSnapshot();
         }
+      }
+    };
+  }
+
+  /** A retry of a committed request replays, even if it could not execute again. */
+  private Optional<CommitResult> findReplay(Attempt attempt, LockstepException failure) {
+    if (!attempt.isDeferred() || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      return Optional.empty();
+    }
+    return switch (openAttempt(/* mayDefer= */ false)) {
+      case OpenResult.Finished(Outcome outcome) -> Optional.of(toResult(outcome, true));
+      case OpenResult.Opened(Attempt unused) -> {
+        unused.close();
+        yield Optional.empty();
       }
     };
   }
@@ -167,19 +183,17 @@ final class CommitExecution {
         : dependencies.resolver().translateFailure(version.getAsLong(), failure);
   }
 
-  private OpenResult openAttempt() {
+  private OpenResult openAttempt(boolean mayDefer) {
     String clientAttemptId = request.clientAttemptId();
+    Committer committer = dependencies.committer().withPrincipal(request.rights().principal());
+    String dataset = request.findMainDataset().orElse("");
     try {
-      return clientAttemptId == null
-          ? dependencies
-              .committer()
-              .withPrincipal(request.rights().principal())
-              .openAttempt(
-                  request.key(), fingerprint, request.findMainDataset().orElse(""), connection)
-          : dependencies
-              .committer()
-              .withPrincipal(request.rights().principal())
-              .resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
+      if (clientAttemptId != null) {
+        return committer.resumeAttempt(request.key(), clientAttemptId, fingerprint, connection);
+      }
+      return mayDefer
+          ? committer.deferAttempt(request.key(), fingerprint, dataset, connection)
+          : committer.openAttempt(request.key(), fingerprint, dataset, connection);
     } catch (KeyReusedException e) {
       if (ReplayMatcher.matchesOutcome(request, e, dependencies.config().scheduler())) {
         return new OpenResult.Finished(e.getOutcome());
@@ -269,13 +283,7 @@ final class CommitExecution {
 
   private Workspace executeOperations(Attempt attempt, MemoryBudget.Lease packMemory) {
     DeferredUploads uploads =
-        new DeferredUploads(dependencies.store(), dependencies.config().scheduler(), packMemory);
-    OpenBranch opened =
-        request.branch() == null
-            ? null
-            : dependencies.openBranch(getSnapshot(), request.branch(), request.rights());
-    branch = opened;
-    // On a branch, even a blind write depends on the rows of the base that it replaces.
+        new DeferredUploads(dependencies.store(), dependencies.config().scheduler(), packMemory, () -> dependencies.committer().completeOpen(attempt));
     Workspace workspace =
         new Workspace(
             dependencies.engine(),

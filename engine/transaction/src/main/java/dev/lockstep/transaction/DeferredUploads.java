@@ -1,4 +1,5 @@
 package dev.lockstep.transaction;
+import java.nio.file.Path;
 
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.CommitTimer;
@@ -18,13 +19,16 @@ final class DeferredUploads extends ForwardingObjectStore {
 
   private record Upload(CompletableFuture<?> result, int byteCount) {}
 
+  private final Runnable intentBarrier;
   private final Scheduler scheduler;
   private final MemoryBudget.Lease memory;
   private final Queue<Upload> uploads = new ConcurrentLinkedQueue<>();
   private volatile boolean isDeferring;
 
-  DeferredUploads(ObjectStore store, Scheduler scheduler, MemoryBudget.Lease memory) {
+  /** {@code intentBarrier} returns once an intent covers the objects. */
+  DeferredUploads(ObjectStore store, Scheduler scheduler, MemoryBudget.Lease memory, Runnable intentBarrier) {
     super(store);
+    this.intentBarrier = intentBarrier;
     this.scheduler = scheduler;
     this.memory = memory;
   }
@@ -43,7 +47,20 @@ final class DeferredUploads extends ForwardingObjectStore {
   }
 
   @Override
+  public void putFileIfAbsent(String key, Path file) {
+    intentBarrier.run();
+    super.putFileIfAbsent(key, file);
+  }
+
+  @Override
+  public boolean tryCopyObject(String sourceKey, String key) {
+    intentBarrier.run();
+    return super.tryCopyObject(sourceKey, key);
+  }
+
+  @Override
   public void putIfAbsent(String key, byte[] content) {
+    intentBarrier.run();
     if (uploads.size() >= MAX_PENDING_COUNT) {
       awaitOldestUpload();
     }

@@ -13,6 +13,9 @@ public final class Responses {
   public static final SequencerResponse ABSENT =
       SequencerResponse.newBuilder().setAbsent(true).build();
 
+  public static final SequencerResponse NOT_OPENED =
+      SequencerResponse.newBuilder().setNotOpened(true).build();
+
   private Responses() {}
 
   public static SequencerResponse createRetry(String cause) {

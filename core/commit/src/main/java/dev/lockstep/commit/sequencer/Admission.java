@@ -91,6 +91,11 @@ final class Admission {
     return isAdmitted;
   }
 
+  /** Returns whether an attempt was refused within the last {@link #MAX_DELAY}. */
+  synchronized boolean isOverloaded() {
+    return !overloadEnd.hasPassed();
+  }
+
   private void removeOldOutcomes() {
     while (!answeredAtNanos.isEmpty() && clock.hasElapsed(answeredAtNanos.element(), MAX_DELAY)) {
       answeredAtNanos.remove();

@@ -38,6 +38,15 @@ final class Batch {
     return resolutions;
   }
 
+  /** Completes once every intent of the batch is durable. */
+  CompletableFuture<?> getIntentCreations() {
+    return CompletableFuture.allOf(
+        resolutions.stream()
+            .map(resolution -> resolution.intent().getCreation())
+            .filter(creation -> !creation.isDone())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   List<KeyOutcome> listOutcomes() {
     return resolutions.stream()
         .flatMap(resolution -> Stream.ofNullable(resolution.outcome()))

@@ -1,4 +1,5 @@
 package dev.lockstep.commit.sequencer;
+import java.util.Map;
 
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.catalog.TransactionResult.Applied;
@@ -119,7 +120,7 @@ public final class Publisher {
 
   /** Appends {@code batch} to the pipeline, which must have capacity. */
   void addBatch(Batch batch, @Nullable Content content) {
-    Pending pending = new Pending(batch, content, new AtomicBoolean(content == null));
+    Pending pending = new Pending(batch, content, new AtomicBoolean());
     RootPointer previous;
     synchronized (this) {
       fence.checkActive();
@@ -131,7 +132,7 @@ public final class Publisher {
       pipeline.add(pending);
     }
     if (content == null) {
-      changed.wakeWaiters();
+      var _ = batch.getIntentCreations().thenRun(() -> markStored(pending));
       return;
     }
     standbyFeed.offerPack(content.pack());
@@ -141,13 +142,20 @@ public final class Publisher {
         "storing a pack",
         () -> {
           context.witnesses().sendDelta(previous, content.pack());
-          content.pack().encodeObjects().forEach((key, bytes) -> storeObject(batch, key, bytes));
+          Map<String, byte[]> objects = content.pack().encodeObjects();
+          // A successor adopts a stored pack, and finds its commits by their intents.
+          var _ = fence.waitForResult(batch.getIntentCreations());
+          objects.forEach((key, bytes) -> storeObject(batch, key, bytes));
           if (previous.head().pack().epoch() != fence.getEpoch()) {
             checkNotRestored();
           }
-          pending.isStored().set(true);
-          changed.wakeWaiters();
+          markStored(pending);
         });
+  }
+
+  private void markStored(Pending pending) {
+    pending.isStored().set(true);
+    changed.wakeWaiters();
   }
 
   private void storeObject(Batch batch, String key, byte[] content) {

@@ -130,7 +130,7 @@ final class SerialSection {
   private boolean mustDefer(Submission submission) {
     OpenIntent intent = submission.intent;
     return submission.proposal instanceof Proposal.Commit commit
-        && intent.isOpen()
+        && !intent.isInBatch()
         && reservations.mustDefer(intent.getIntent().key(), commit.changeSet());
   }
 

@@ -230,7 +230,12 @@ final class Term {
       if (isDraining || fence.hasEnded() || request.getMinEpoch() > fence.getEpoch()) {
         return Responses.createRetry("epoch=%d is over".formatted(fence.getEpoch()));
       }
-      return dispatchRequest(request).toBuilder().setEpoch(fence.getEpoch()).build();
+      return dispatchRequest(request).toBuilder()
+          .setEpoch(fence.getEpoch())
+          .setOpenTicket(intents.createTicket())
+          .setAcceptsDataPack(commitHandler.acceptsDataPack())
+          .setIsOverloaded(admission.isOverloaded())
+          .build();
     } catch (LockstepException e) {
       return Responses.createRetry(e.getMessage());
     } finally {
@@ -248,17 +253,16 @@ final class Term {
   private SequencerResponse dispatchRequest(SequencerRequest request) {
     return switch (request.getCallCase()) {
       case OPEN ->
-          answerAfterRenewal(request.getOpen().getKey(), () -> openAttempt(request.getOpen()))
-              .toBuilder()
-              .setAcceptsDataPack(commitHandler.acceptsDataPack())
-              .build();
+          answerAfterRenewal(request.getOpen().getKey(), () -> openAttempt(request.getOpen()));
       case RENEW -> intents.renewAttempts(request.getRenew());
       case LOOKUP ->
           answerAfterRenewal(request.getLookup(), () -> intents.lookUpKey(request.getLookup()));
       case SUBMIT ->
-          resolveAttempt(
-              request.getSubmit().getAttempt(),
-              intent -> submitChanges(intent, request.getSubmit()));
+          request.getSubmit().hasOpen()
+              ? openAndSubmit(request.getSubmit())
+              : resolveAttempt(
+                  request.getSubmit().getAttempt(),
+                  intent -> submitChanges(intent, request.getSubmit()));
       case LOCK_ROWS ->
           resolveAttempt(
               request.getLockRows().getAttempt(),
@@ -290,15 +294,47 @@ final class Term {
     if (request.hasClaimedAttemptId()) {
       return intents.claimAttempt(request);
     }
-    // A resent request must find the intent that it created.
-    if (!request.getIsMaintenance()
-        && !intents.hasIntent(request.getKey())
-        && !admission.tryAdmit(request.getDataset())) {
-      return Responses.createError(
-          ErrorCode.OVERLOADED,
-          "earlier commits are waiting for the sequencer, the object store or the catalog; retry later");
+    if (isAdmitted(request)) {
+      return intents.openAttempt(request, publisher.getPublishedPointer().version());
     }
-    return intents.openAttempt(request, publisher.getPublishedPointer().version());
+    // An earlier submit of this attempt may have committed.
+    SequencerResponse closed =
+        request.hasAttemptId() ? intents.answerClosed(request.getKey()) : Responses.ABSENT;
+    return closed.hasFinished()
+        ? closed
+        : Responses.createError(
+            ErrorCode.OVERLOADED,
+            intents.isFull()
+                ? "MAX_OPEN_INTENTS=%d commits are in progress; retry later"
+                    .formatted(IntentTable.MAX_OPEN_INTENTS)
+                : "earlier commits are waiting for the sequencer, the object store or the catalog; retry later");
+  }
+
+  private boolean isAdmitted(OpenRequest request) {
+    // A resent request must find the intent that it created.
+    return intents.hasIntent(request.getKey())
+        || (!intents.isFull()
+            && (request.getIsMaintenance() || admission.tryAdmit(request.getDataset())));
+  }
+
+  /** The intent is written while the commit is screened, and waits for its batch. */
+  private SequencerResponse openAndSubmit(SubmitRequest request) {
+    OpenRequest open = request.getOpen();
+    OpenIntent intent =
+        intents
+            .startOpenForSubmit(open, publisher.getPublishedPointer().version(), isAdmitted(open))
+            .orElse(null);
+    if (intent == null) {
+      return Responses.NOT_OPENED;
+    }
+    SequencerResponse response =
+        intent.isInBatch()
+            ? fence.waitForResult(intent.getResolution())
+            : submitChanges(intent, request);
+    // The writer takes any other answer as proof of the intent.
+    return fence.waitForResult(intent.getCreation())
+        ? response
+        : Responses.createRetry("the intent was not created");
   }
 
   private SequencerResponse submitChanges(OpenIntent intent, SubmitRequest request) {

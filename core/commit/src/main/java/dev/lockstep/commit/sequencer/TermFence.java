@@ -45,7 +45,7 @@ public final class TermFence {
     this.scheduler = scheduler;
   }
 
-  long getEpoch() {
+  public long getEpoch() {
     return lease.epoch();
   }
 
@@ -148,6 +148,9 @@ public final class TermFence {
 
   /** Returns the result of {@code future}; throws {@code UNAVAILABLE} on timeout or term end. */
   public <T> T waitForResult(CompletableFuture<T> future) {
+    if (future.isDone()) {
+      return Futures.await(future);
+    }
     CompletableFuture<T> waiter = future.copy();
     Runnable interruption = () -> waiter.completeExceptionally(createEndedError());
     addEndListener(interruption);

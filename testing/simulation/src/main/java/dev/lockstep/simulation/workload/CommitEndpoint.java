@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 /** What a node does for a commit request. It reports every answer to the {@link History}. */
 public record CommitEndpoint(History history, Node node) {
   private static final int LARGE_PACK_INTERVAL = 3;
+  private static final int EAGER_OPEN_INTERVAL = 4;
   private static final int SLOW_WRITER_INTERVAL = 3;
   private static final int MAX_WRITER_DELAY_MILLIS = 5000;
 
@@ -42,7 +43,10 @@ public record CommitEndpoint(History history, Node node) {
     return completeAttempt(
         request,
         base,
-        node.getCommitter().openAttempt(request.key(), request.getFingerprint()),
+        node.scheduler().getRandom().nextInt(EAGER_OPEN_INTERVAL) == 0
+            ? node.getCommitter().openAttempt(request.key(), request.getFingerprint())
+            : node.getCommitter()
+                .deferAttempt(request.key(), request.getFingerprint(), "", ClientConnection.ALWAYS_OPEN),
         (pack, attemptId) -> Tables.addFile(pack, List.of(request.createRow(attemptId))));
   }
 

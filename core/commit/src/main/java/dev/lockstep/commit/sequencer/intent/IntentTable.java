@@ -1,5 +1,7 @@
 package dev.lockstep.commit.sequencer.intent;
 
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
+import dev.lockstep.commit.sequencer.intent.UsedAttemptIds.Use;
 import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
@@ -32,7 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * leaves this table: a reader that checks the table first and the index second misses neither.
  */
 public final class IntentTable {
-  private static final int MAX_OPEN_INTENTS = 20_000;
+  public static final int MAX_OPEN_INTENTS = 20_000;
 
   private static final Duration MAX_PENDING_WAIT = Duration.ofSeconds(1);
 
@@ -43,9 +45,13 @@ public final class IntentTable {
   private final Scheduler scheduler;
   private final Map<String, OpenIntent> intentsByKey = new ConcurrentHashMap<>();
 
+  /** Its lock makes a check of an id atomic with the addition or removal of that attempt. */
+  private final UsedAttemptIds usedIds;
+
   public IntentTable(
       TermFence fence, OutcomeIndex outcomes, ClusterClock clock, Scheduler scheduler) {
     this.fence = fence;
+    this.usedIds = new UsedAttemptIds(fence.getEpoch());
     this.writer = new IntentWriter(fence, scheduler);
     this.outcomes = outcomes;
     this.scheduler = scheduler;
@@ -59,37 +65,100 @@ public final class IntentTable {
         discardAll(intents.stream().filter(intent -> intent.getIntent().isDiscarded()).toList());
   }
 
+  public OpenTicket createTicket() {
+    synchronized (usedIds) {
+      return usedIds.createTicket();
+    }
+  }
+
+  public boolean isFull() {
+    return intentsByKey.size() >= MAX_OPEN_INTENTS;
+  }
+
   /** Creates a durable intent, unless the key has an outcome or another open attempt. */
   public SequencerResponse openAttempt(OpenRequest request, long baseVersion) {
-    if (intentsByKey.size() >= MAX_OPEN_INTENTS) {
-      return Responses.createError(
-          ErrorCode.OVERLOADED,
-          "MAX_OPEN_INTENTS=%d commits are in progress; retry later".formatted(MAX_OPEN_INTENTS));
+    OpenIntent created = createOpenIntent(request, baseVersion);
+    OpenIntent existing;
+    boolean isClosed;
+    synchronized (usedIds) {
+      if (request.hasAttemptId() && !usedIds.isValid(request.getTicket())) {
+        return Responses.NOT_OPENED;
+      }
+      isClosed = usedIds.contains(request.getAttemptId(), Use.CLOSED);
+      existing = isClosed ? null : intentsByKey.putIfAbsent(request.getKey(), created);
     }
-    // The id is chosen here, so a duplicate request can never revive a resolved attempt.
-    Intent intent =
-        createIntent(request, StagingPrefix.generate(scheduler.getRandom()), baseVersion);
-    OpenIntent created = new OpenIntent(intent, scheduler);
-    created.setDataset(request.getDataset());
-    OpenIntent existing = intentsByKey.putIfAbsent(intent.key(), created);
+    if (isClosed) {
+      return answerClosed(request.getKey());
+    }
     if (existing != null) {
       return answerDuplicate(existing, request);
     }
-    boolean isUnused = false;
-    try {
-      Optional<KeyOutcome> outcome = outcomes.findOutcome(KeyHash.of(intent.key()));
-      if (outcome.isPresent()) {
-        return Responses.createFinished(outcome.get());
+    // The write's success also proves that the epoch was current, so the lookup was not stale.
+    return lookUpNewKey(created)
+        .map(Responses::createFinished)
+        .orElseGet(() -> writeIntent(created, created.createCreation()));
+  }
+
+  /**
+   * Starts to create the intent of a submit that has stored nothing, or finds the one that a copy of
+   * that submit has created. If it returns empty, no later copy succeeds either.
+   */
+  public Optional<OpenIntent> startOpenForSubmit(
+      OpenRequest request, long baseVersion, boolean isAdmitted) {
+    OpenIntent created = createOpenIntent(request, baseVersion);
+    String attemptId = request.getAttemptId();
+    synchronized (usedIds) {
+      Optional<OpenIntent> existing = findAttempt(request.getKey(), attemptId);
+      if (!usedIds.isValid(request.getTicket()) || usedIds.contains(attemptId, Use.SUBMIT_DECLINED)) {
+        return Optional.empty();
       }
-      created.loadEarlierRefusals(outcomes);
-      isUnused = true;
-    } finally {
-      if (!isUnused) {
-        removeIntent(created, Responses.ABSENT);
+      if (existing.isPresent()) {
+        return existing;
+      }
+      if (!isAdmitted
+          || usedIds.contains(attemptId, Use.CLOSED)
+          || intentsByKey.putIfAbsent(request.getKey(), created) != null) {
+        usedIds.add(attemptId, Use.SUBMIT_DECLINED);
+        return Optional.empty();
       }
     }
-    // Success also proves that the epoch was current, and so that the lookup was not stale.
-    return writeIntent(created, new Operation.Create(intent.getPath(), intent.toBytes()));
+    if (lookUpNewKey(created).isPresent()) {
+      return Optional.empty();
+    }
+    created.markDecidable();
+    // A failed write ends the term.
+    var _ = writer.startWrite(created.createCreation(), scheduler).thenAccept(created::markWritten);
+    return Optional.of(created);
+  }
+
+  private OpenIntent createOpenIntent(OpenRequest request, long baseVersion) {
+    // With an id that is chosen here, a duplicate request can never revive a resolved attempt.
+    StagingPrefix prefix =
+        request.hasAttemptId()
+            ? new StagingPrefix(request.getAttemptId())
+            : StagingPrefix.generate(scheduler.getRandom());
+    OpenIntent created = new OpenIntent(createIntent(request, prefix, baseVersion), scheduler);
+    created.setDataset(request.getDataset());
+    return created;
+  }
+
+  /** Removes {@code created}, which is not in the catalog yet, unless its key has no outcome. */
+  private Optional<KeyOutcome> lookUpNewKey(OpenIntent created) {
+    String key = created.getIntent().key();
+    try {
+      Optional<KeyOutcome> outcome = outcomes.findOutcome(KeyHash.of(key));
+      if (outcome.isPresent()) {
+        removeIntent(created, Responses.ABSENT);
+      } else {
+        created.loadEarlierRefusals(outcomes);
+      }
+      return outcome;
+    } catch (RuntimeException e) {
+      // The id stays usable for the request's next copy.
+      intentsByKey.remove(key, created);
+      created.markRemoved(Responses.ABSENT);
+      throw e;
+    }
   }
 
   /** Gives a client's attempt its fingerprint, and the caller the sole right to complete it. */
@@ -192,8 +261,11 @@ public final class IntentTable {
 
   /** Forgets an intent that is not in the catalog, and answers those who wait for it. */
   public void removeIntent(OpenIntent intent, SequencerResponse response) {
-    intentsByKey.remove(intent.getIntent().key(), intent);
-    intent.getResolution().complete(response);
+    synchronized (usedIds) {
+      usedIds.add(intent.getIntent().getAttemptId(), Use.CLOSED);
+      intentsByKey.remove(intent.getIntent().key(), intent);
+    }
+    intent.markRemoved(response);
   }
 
   private SequencerResponse answerDuplicate(OpenIntent existing, OpenRequest request) {

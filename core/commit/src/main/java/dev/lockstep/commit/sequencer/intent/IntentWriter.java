@@ -1,4 +1,5 @@
 package dev.lockstep.commit.sequencer.intent;
+import java.util.concurrent.Executor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,6 +41,11 @@ final class IntentWriter {
 
   /** Applies {@code write} like {@link TermFence#transact}, and returns the entry's revision. */
   Revision writeIntent(Operation write) {
+    return scheduler.getResult(startWrite(write, Runnable::run));
+  }
+
+  /** Like {@link #writeIntent}. If {@code write} starts a transaction, {@code sender} sends it. */
+  CompletableFuture<Revision> startWrite(Operation write, Executor sender) {
     Group group;
     boolean isSender;
     CompletableFuture<Applied> predecessor = null;
@@ -58,12 +64,12 @@ final class IntentWriter {
       }
     }
     if (isSender) {
-      sendGroup(group, predecessor);
+      sendGroup(group, predecessor, sender);
     }
-    return scheduler.getResult(group.result()).getRevision(write.path());
+    return group.result().thenApply(applied -> applied.getRevision(write.path()));
   }
 
-  private void sendGroup(Group group, @Nullable CompletableFuture<Applied> predecessor) {
+  private void sendGroup(Group group, @Nullable CompletableFuture<Applied> predecessor, Executor sender) {
     var _ =
         group
             .result()
@@ -82,7 +88,7 @@ final class IntentWriter {
                   }
                   return fence.transact(group.writes());
                 },
-                Runnable::run);
+                sender);
   }
 
   private synchronized void closeGroup(Group group) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The sequencer's state for one intent. Thread-safe.
  *
  * <pre>
- * WRITING  -> OPEN        the catalog has stored the intent
+ * WRITING  -> OPEN        the catalog has stored the intent, or is storing it for its submit
  * OPEN     -> WRITING     a node claims a client's attempt
  * OPEN     -> DECIDING    the serial section examines a proposal, or the intent is being deleted
  * DECIDING -> OPEN        the proposal needs validation or a cache fill
@@ -56,6 +56,7 @@ public final class OpenIntent {
   private final MonotonicClock clock;
   private final CompletableFuture<SequencerResponse> resolution = new CompletableFuture<>();
 
+  private final CompletableFuture<Boolean> creation = new CompletableFuture<>();
   private final List<RunningSubmit> runningSubmits = new ArrayList<>();
   private volatile String dataset = "";
   private volatile boolean isUrgent;
@@ -148,8 +149,14 @@ public final class OpenIntent {
     return resolution;
   }
 
+  /** Completes once the intent is durable, or with false if it never will be. */
+  public CompletableFuture<Boolean> getCreation() {
+    return creation;
+  }
+
+  /** Returns false while the intent is not durable, although its submit may then be decided. */
   public synchronized boolean isOpen() {
-    return state == State.OPEN;
+    return state == State.OPEN && revision != null;
   }
 
   public synchronized boolean isInBatch() {
@@ -160,10 +167,18 @@ public final class OpenIntent {
     return isOpen() && intent.ownerToken() == ownerToken;
   }
 
-  synchronized void markWritten(Revision newRevision) {
+  /** Lets the serial section decide the intent while its first write is in flight. */
+  synchronized void markDecidable() {
     state = State.OPEN;
-    revision = newRevision;
-    renewLease();
+  }
+
+  void markWritten(Revision newRevision) {
+    synchronized (this) {
+      state = state == State.WRITING ? State.OPEN : state;
+      revision = newRevision;
+      renewLease();
+    }
+    creation.complete(true);
   }
 
   /** Starts to replace an unclaimed intent, and returns the catalog operation that does it. */
@@ -179,7 +194,7 @@ public final class OpenIntent {
 
   /** Starts to delete the intent. Returns false unless it was open and held no refusal. */
   synchronized boolean startDiscard() {
-    return intent.refusal() == null && startDeciding();
+    return isOpen() && intent.refusal() == null && startDeciding();
   }
 
   /**
@@ -187,7 +202,7 @@ public final class OpenIntent {
    * The old revision is kept, so that no later write of this object can succeed.
    */
   synchronized Optional<Operation> startMarking() {
-    if (intent.isDiscarded() || intent.refusal() != null || !getLeaseAge().isOverdue()) {
+    if (revision == null || intent.isDiscarded() || intent.refusal() != null || !getLeaseAge().isOverdue()) {
       return Optional.empty();
     }
     intent = intent.toDiscarded();
@@ -216,7 +231,7 @@ public final class OpenIntent {
 
   /** Keeps the intent from being claimed. Returns false unless it was open. */
   public synchronized boolean startDeciding() {
-    boolean wasOpen = isOpen();
+    boolean wasOpen = state == State.OPEN;
     if (wasOpen) {
       state = State.DECIDING;
     }
@@ -230,6 +245,15 @@ public final class OpenIntent {
 
   public synchronized void markInBatch() {
     state = State.IN_BATCH;
+  }
+
+  void markRemoved(SequencerResponse response) {
+    creation.complete(false);
+    resolution.complete(response);
+  }
+
+  synchronized Operation createCreation() {
+    return new Operation.Create(intent.getPath(), intent.toBytes());
   }
 
   public synchronized Operation createDeletion() {
