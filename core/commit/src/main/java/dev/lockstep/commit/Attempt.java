@@ -1,14 +1,15 @@
 package dev.lockstep.commit;
-import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
+
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.intent.ChangeSetSignatures;
 import dev.lockstep.commit.intent.ScopedKey;
 import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.LockedRow;
+import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.StagingPrefix;
 import java.util.List;
@@ -121,7 +122,9 @@ public final class Attempt implements AutoCloseable {
     return epoch;
   }
 
-  /** Returns whether no intent is known to cover the attempt; see {@link Committer#deferAttempt}. */
+  /**
+   * Returns whether no intent is known to cover the attempt; see {@link Committer#deferAttempt}.
+   */
   public boolean isDeferred() {
     return deferredOpen != null;
   }

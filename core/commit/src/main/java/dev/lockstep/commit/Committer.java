@@ -1,12 +1,9 @@
 package dev.lockstep.commit;
-import static dev.lockstep.commit.ResponseReader.createError;
-import static dev.lockstep.commit.ResponseReader.readOutcome;
-import static dev.lockstep.commit.ResponseReader.createDiscardedError;
-import dev.lockstep.commit.request.Responses;
-import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
-import dev.lockstep.commit.request.WriterDigester;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.lockstep.commit.ResponseReader.createDiscardedError;
+import static dev.lockstep.commit.ResponseReader.createError;
+import static dev.lockstep.commit.ResponseReader.readOutcome;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
@@ -16,10 +13,10 @@ import dev.lockstep.commit.outcome.Fingerprint;
 import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.Outcome;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
-import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
 import dev.lockstep.commit.proto.CommitProtos.LockRowsRequest;
 import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
@@ -27,6 +24,7 @@ import dev.lockstep.commit.request.ConflictChecker;
 import dev.lockstep.commit.request.ConflictRecording;
 import dev.lockstep.commit.request.DataPackState;
 import dev.lockstep.commit.request.DataPackUploader;
+import dev.lockstep.commit.request.Responses;
 import dev.lockstep.commit.request.SequencerClient;
 import dev.lockstep.commit.request.ValidationLoop;
 import dev.lockstep.commit.request.WriterDigester;
@@ -148,8 +146,8 @@ public final class Committer {
 
   /**
    * Like {@link #openAttempt(String, Fingerprint, String, ClientConnection)}, but may send nothing
-   * yet, so that a small commit takes one request. While the attempt {@link Attempt#isDeferred}, its
-   * key may have an outcome, and {@link #completeOpen} must precede the storing of any object.
+   * yet, so that a small commit takes one request. While the attempt {@link Attempt#isDeferred},
+   * its key may have an outcome, and {@link #completeOpen} must precede the storing of any object.
    */
   public OpenResult deferAttempt(
       String key, Fingerprint fingerprint, String dataset, ClientConnection connection) {
@@ -522,14 +520,14 @@ public final class Committer {
       SequencerResponse response,
       ClientConnection connection) {
     return new Attempt(
-            ScopedKey.decode(open.getKey()),
-            new StagingPrefix(response.getOpened()),
-            fingerprint,
-            open.getOwnerToken(),
-            response.getEpoch(),
-            response.getAcceptsDataPack(),
-            connection,
-            this::discardAttempt);
+        ScopedKey.decode(open.getKey()),
+        new StagingPrefix(response.getOpened()),
+        fingerprint,
+        open.getOwnerToken(),
+        response.getEpoch(),
+        response.getAcceptsDataPack(),
+        connection,
+        this::discardAttempt);
   }
 
   private void discardAttempt(Attempt attempt) {

@@ -1,18 +1,19 @@
 package dev.lockstep.commit;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.common.ErrorCode;
-import java.util.Optional;
-import dev.lockstep.commit.runtime.Scheduler;
+
 import static java.util.Objects.requireNonNull;
-import dev.lockstep.commit.runtime.Deadline;
-import dev.lockstep.commit.request.SequencerClient;
-import dev.lockstep.common.LockstepException;
-import java.time.Duration;
 
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
 import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.request.SequencerClient;
+import dev.lockstep.commit.runtime.Deadline;
+import dev.lockstep.commit.runtime.Scheduler;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens an attempt whose id this node has chosen: with its submit if that carries the data pack,

@@ -1,21 +1,21 @@
 package dev.lockstep.commit;
+
 import static com.google.common.base.Preconditions.checkState;
+
+import dev.lockstep.commit.outcome.Fingerprint;
+import dev.lockstep.commit.outcome.KeyOutcome;
+import dev.lockstep.commit.outcome.Outcome;
+import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
+import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import org.jspecify.annotations.Nullable;
-import dev.lockstep.commit.outcome.KeyOutcome;
-import dev.lockstep.commit.outcome.Fingerprint;
-import dev.lockstep.commit.outcome.Outcome;
-
-import dev.lockstep.commit.proto.CommitProtos.ErrorRecord;
-import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 
 /** Turns the sequencer's responses into the results and errors of a {@link Committer}. */
 final class ResponseReader {
   private ResponseReader() {}
 
-  static LockstepException createDiscardedError(
-      Attempt attempt, @Nullable Throwable cause) {
+  static LockstepException createDiscardedError(Attempt attempt, @Nullable Throwable cause) {
     return new LockstepException(
         ErrorCode.UNAVAILABLE,
         "the attempt with key '%s' was discarded and nothing was applied; resend the request"

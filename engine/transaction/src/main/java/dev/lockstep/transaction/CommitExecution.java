@@ -1,10 +1,10 @@
 package dev.lockstep.transaction;
-import dev.lockstep.commit.Committer;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.lockstep.commit.Attempt;
 import dev.lockstep.commit.ClientConnection;
+import dev.lockstep.commit.Committer;
 import dev.lockstep.commit.KeyReusedException;
 import dev.lockstep.commit.OpenResult;
 import dev.lockstep.commit.UnrecordedConflictException;
@@ -283,7 +283,17 @@ final class CommitExecution {
 
   private Workspace executeOperations(Attempt attempt, MemoryBudget.Lease packMemory) {
     DeferredUploads uploads =
-        new DeferredUploads(dependencies.store(), dependencies.config().scheduler(), packMemory, () -> dependencies.committer().completeOpen(attempt));
+        new DeferredUploads(
+            dependencies.store(),
+            dependencies.config().scheduler(),
+            packMemory,
+            () -> dependencies.committer().completeOpen(attempt));
+    OpenBranch opened =
+        request.branch() == null
+            ? null
+            : dependencies.openBranch(getSnapshot(), request.branch(), request.rights());
+    branch = opened;
+    // On a branch, even a blind write depends on the rows of the base that it replaces.
     Workspace workspace =
         new Workspace(
             dependencies.engine(),

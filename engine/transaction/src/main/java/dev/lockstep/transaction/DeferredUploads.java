@@ -1,11 +1,11 @@
 package dev.lockstep.transaction;
-import java.nio.file.Path;
 
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.common.CommitTimer;
 import dev.lockstep.common.MemoryBudget;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.ObjectStore;
+import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +26,8 @@ final class DeferredUploads extends ForwardingObjectStore {
   private volatile boolean isDeferring;
 
   /** {@code intentBarrier} returns once an intent covers the objects. */
-  DeferredUploads(ObjectStore store, Scheduler scheduler, MemoryBudget.Lease memory, Runnable intentBarrier) {
+  DeferredUploads(
+      ObjectStore store, Scheduler scheduler, MemoryBudget.Lease memory, Runnable intentBarrier) {
     super(store);
     this.intentBarrier = intentBarrier;
     this.scheduler = scheduler;

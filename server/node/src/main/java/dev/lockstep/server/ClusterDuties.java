@@ -12,9 +12,12 @@ import dev.lockstep.cluster.membership.Membership;
 import dev.lockstep.cluster.rpc.RpcClient;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.sequencer.WriteThrottle;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.DataFile;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.maintenance.Maintenance;
@@ -23,6 +26,7 @@ import dev.lockstep.maintenance.MergeHelper;
 import dev.lockstep.transaction.branch.BranchMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -99,17 +103,21 @@ record ClusterDuties(Membership membership, FilePusher filePusher, RpcClient rpc
     return (_, changeSet) -> {
       Multimaps.index(changeSet.listWrites(), write -> write.target().name().dataset())
           .asMap()
-          .forEach(
-              (dataset, writes) ->
-                  membership.recordWrittenEntries(
-                      dataset,
-                      writes.stream().mapToInt(write -> write.contents().size()).sum(),
-                      writes.stream()
-                          .flatMap(write -> write.listFiles().stream())
-                          .filter(file -> !file.isImported())
-                          .mapToLong(FileLocation::length)
-                          .sum()));
+          .forEach((dataset, writes) -> recordWrites(membership, dataset, writes));
     };
+  }
+
+  private static void recordWrites(
+      Membership membership, String dataset, Collection<Change.WriteRows> writes) {
+    int entryCount = 0;
+    long fileBytes = 0;
+    for (Change.WriteRows write : writes) {
+      for (EncodedContent content : EncodedContents.listEncoded(write.contents())) {
+        entryCount++;
+        fileBytes += FileLocation.isImported(content.getObjectKey()) ? 0 : content.getFileBytes();
+      }
+    }
+    membership.recordWrittenEntries(dataset, entryCount, fileBytes);
   }
 
   /** A dead node stays in the view until its catalog session expires, while backlogs grow. */

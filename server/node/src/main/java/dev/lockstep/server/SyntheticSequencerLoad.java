@@ -1,8 +1,8 @@
 package dev.lockstep.server;
-import dev.lockstep.commit.ClientConnection;
 
 import dev.lockstep.catalog.InMemoryCatalog;
 import dev.lockstep.commit.Attempt;
+import dev.lockstep.commit.ClientConnection;
 import dev.lockstep.commit.CommitConfig;
 import dev.lockstep.commit.CommitService;
 import dev.lockstep.commit.Committer;
@@ -45,7 +45,9 @@ public final class SyntheticSequencerLoad {
   /** Commits {@code changes} under a new key, and returns their version unless they conflict. */
   public static OptionalLong commitChanges(
       Committer committer, Function<DataPack, ChangeSet> changes) {
-    OpenResult opened = committer.deferAttempt(UUID.randomUUID().toString(), new Fingerprint(1), "", ClientConnection.ALWAYS_OPEN);
+    OpenResult opened =
+        committer.deferAttempt(
+            UUID.randomUUID().toString(), new Fingerprint(1), "", ClientConnection.ALWAYS_OPEN);
     try (Attempt attempt = ((OpenResult.Opened) opened).attempt()) {
       DataPack pack = new DataPack(attempt.getStagingPrefix().getDataPackKey());
       ChangeSet changeSet = changes.apply(pack);

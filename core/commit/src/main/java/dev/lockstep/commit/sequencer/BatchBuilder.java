@@ -40,8 +40,11 @@ final class BatchBuilder {
 
   private static final int MAX_BATCH_INTENTS = 256;
 
-  /** Later packs wait for a slow PUT and grow meanwhile, so large packs would stay large. */
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  /**
+   * A pack above 2 MiB is not hedged, and all later ones would wait for its slow PUT. Sixteen
+   * smaller ones in flight would limit the rate of commits.
+   */
+  private static final int MAX_BATCH_BYTES = 1536 << 10;
 
   private final SequencerContext context;
   private final long epoch;

@@ -1,8 +1,8 @@
 package dev.lockstep.format.filter;
-import dev.lockstep.common.ErrorCode;
-import dev.lockstep.common.LockstepException;
 
 import com.google.common.collect.Lists;
+import dev.lockstep.common.ErrorCode;
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.proto.SchemaProtos;
 import java.util.List;

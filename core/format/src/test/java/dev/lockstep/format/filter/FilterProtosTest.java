@@ -1,14 +1,15 @@
 package dev.lockstep.format.filter;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.lockstep.format.change.TableTarget;
-import dev.lockstep.format.change.Change;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.table.EntryContent;
-import dev.lockstep.format.table.FileEntry;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.format.TestWarehouse;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableTarget;
+import dev.lockstep.format.table.EntryContent;
+import dev.lockstep.format.table.FileEntry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FilterProtosTest {
@@ -33,7 +34,8 @@ class FilterProtosTest {
     assertThatThrownBy(() -> warehouse.commit(createDelete(FilterProtos.MAX_ENCODED_DEPTH + 1)))
         .hasMessageContaining("levels of AND and OR");
 
-    assertThat(warehouse.openColdSnapshot().getTable(table.name()).listEntries(Filter.all())).isEmpty();
+    assertThat(warehouse.openColdSnapshot().getTable(table.name()).listEntries(Filter.all()))
+        .isEmpty();
   }
 
   private Change.WriteRows createDelete(int depth) {

@@ -116,8 +116,8 @@ final class SequencerLoad {
   private static void startFollower(String name, Catalog catalog, RpcSecurity security) {
     RpcServer server =
         RpcServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), security);
-    for (String method : List.of("PushNodes", "PushHead")) {
-      server.registerMethod(
+    for (String method : List.of("PushNodes", "PushHead", "PushFiles")) {
+      server.registerNonBlockingMethod(
           new RpcMethod<>(method, RpcMethod.Codec.BYTES, RpcMethod.Codec.BYTES), _ -> new byte[0]);
     }
     String address = "127.0.0.1:" + server.getPort();
@@ -144,7 +144,9 @@ final class SequencerLoad {
           () -> {
             SCHEDULER.sleep(
                 Duration.ofNanos(SCHEDULER.getRandom().nextLong(COMMIT_INTERVAL.toNanos())));
-            var _ = commitChanges(_ -> dataset.createSchema());
+            while (commitChanges(_ -> dataset.createSchema()).isEmpty()) {
+              SCHEDULER.sleep(COMMIT_INTERVAL);
+            }
             SCHEDULER.execute(() -> runCompactions(dataset));
             IntStream.range(0, dataset.getWriterCount())
                 .forEach(writer -> SCHEDULER.execute(() -> runWriter(dataset, writer)));

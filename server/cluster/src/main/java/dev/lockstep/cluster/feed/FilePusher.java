@@ -60,9 +60,9 @@ public final class FilePusher {
 
   private record Recipient(String memberName, TableName table, boolean areOutputs) {}
 
-  private record OfferedFile(TableName table, FileLocation location, Bounds bounds) {}
+  private record OfferedFile(TableName table, FileLocation location, Supplier<Bounds> bounds) {}
 
-  private record Push(PushedFile file, Bounds bounds) {}
+  private record Push(PushedFile file, Supplier<Bounds> bounds) {}
 
   private final Supplier<ClusterView> view;
   private final Pusher pusher;
@@ -121,8 +121,7 @@ public final class FilePusher {
           .flatMap(content -> content.findFile().stream())
           .forEach(
               file ->
-                  files.add(
-                      new OfferedFile(write.target().name(), file.location(), file.bounds())));
+                  files.add(new OfferedFile(write.target().name(), file.location(), file::bounds)));
     }
     pushFiles(files, contents, /* areOutputs= */ false);
   }
@@ -139,7 +138,7 @@ public final class FilePusher {
     Bounds unknown = new Bounds(Map.of());
     pushFiles(
         files.entries().stream()
-            .map(file -> new OfferedFile(file.getKey(), file.getValue(), unknown))
+            .map(file -> new OfferedFile(file.getKey(), file.getValue(), () -> unknown))
             .toList(),
         contents,
         /* areOutputs= */ true);
@@ -187,7 +186,7 @@ public final class FilePusher {
     List<OfferedFile> offered = new ArrayList<>();
     Map<FileLocation, ByteString> contents = new HashMap<>();
     for (EmbeddedFile file : files) {
-      offered.add(new OfferedFile(file.table(), file.location(), file.bounds()));
+      offered.add(new OfferedFile(file.table(), file.location(), file::bounds));
       contents.put(file.location(), file.content());
     }
     pushFiles(offered, contents::get, /* areOutputs= */ false);
@@ -205,7 +204,7 @@ public final class FilePusher {
         PushFilesRequest.newBuilder().setDataset(dataset).setAreOutputs(areOutputs);
     for (Push push : files) {
       String table = push.file.getTable();
-      if (isSubscribed.test(table, push.bounds)
+      if ((!ownsShard || isSubscribed.test(table, push.bounds.get()))
           && declines.getIfPresent(toRecipient.apply(table)) == null) {
         request.addFiles(push.file);
       }

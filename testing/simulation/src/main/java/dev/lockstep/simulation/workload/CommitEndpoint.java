@@ -46,7 +46,8 @@ public record CommitEndpoint(History history, Node node) {
         node.scheduler().getRandom().nextInt(EAGER_OPEN_INTERVAL) == 0
             ? node.getCommitter().openAttempt(request.key(), request.getFingerprint())
             : node.getCommitter()
-                .deferAttempt(request.key(), request.getFingerprint(), "", ClientConnection.ALWAYS_OPEN),
+                .deferAttempt(
+                    request.key(), request.getFingerprint(), "", ClientConnection.ALWAYS_OPEN),
         (pack, attemptId) -> Tables.addFile(pack, List.of(request.createRow(attemptId))));
   }
 

@@ -1,7 +1,5 @@
 package dev.lockstep.commit.sequencer.intent;
 
-import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
-import dev.lockstep.commit.sequencer.intent.UsedAttemptIds.Use;
 import com.google.common.collect.Lists;
 import dev.lockstep.catalog.Operation;
 import dev.lockstep.commit.intent.Intent;
@@ -11,6 +9,7 @@ import dev.lockstep.commit.outcome.KeyOutcome;
 import dev.lockstep.commit.outcome.OutcomeIndex;
 import dev.lockstep.commit.proto.CommitProtos.AttemptReference;
 import dev.lockstep.commit.proto.CommitProtos.OpenRequest;
+import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
 import dev.lockstep.commit.proto.CommitProtos.RenewRequest;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.request.Responses;
@@ -18,7 +17,7 @@ import dev.lockstep.commit.runtime.ClusterClock;
 import dev.lockstep.commit.runtime.Scheduler;
 import dev.lockstep.commit.sequencer.Publisher;
 import dev.lockstep.commit.sequencer.TermFence;
-import dev.lockstep.common.ErrorCode;
+import dev.lockstep.commit.sequencer.intent.UsedAttemptIds.Use;
 import dev.lockstep.format.data.StagingPrefix;
 import java.time.Duration;
 import java.util.List;
@@ -93,15 +92,16 @@ public final class IntentTable {
     if (existing != null) {
       return answerDuplicate(existing, request);
     }
+    Optional<KeyOutcome> outcome = lookUpNewKey(created);
     // The write's success also proves that the epoch was current, so the lookup was not stale.
-    return lookUpNewKey(created)
-        .map(Responses::createFinished)
-        .orElseGet(() -> writeIntent(created, created.createCreation()));
+    return outcome.isPresent()
+        ? Responses.createFinished(outcome.get())
+        : writeIntent(created, created.createCreation());
   }
 
   /**
-   * Starts to create the intent of a submit that has stored nothing, or finds the one that a copy of
-   * that submit has created. If it returns empty, no later copy succeeds either.
+   * Starts to create the intent of a submit that has stored nothing, or finds the one that a copy
+   * of that submit has created. If it returns empty, no later copy succeeds either.
    */
   public Optional<OpenIntent> startOpenForSubmit(
       OpenRequest request, long baseVersion, boolean isAdmitted) {
@@ -109,7 +109,8 @@ public final class IntentTable {
     String attemptId = request.getAttemptId();
     synchronized (usedIds) {
       Optional<OpenIntent> existing = findAttempt(request.getKey(), attemptId);
-      if (!usedIds.isValid(request.getTicket()) || usedIds.contains(attemptId, Use.SUBMIT_DECLINED)) {
+      if (!usedIds.isValid(request.getTicket())
+          || usedIds.contains(attemptId, Use.SUBMIT_DECLINED)) {
         return Optional.empty();
       }
       if (existing.isPresent()) {

@@ -1,5 +1,4 @@
 package dev.lockstep.commit.sequencer.intent;
-import java.util.concurrent.Executor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,8 @@ final class IntentWriter {
     return group.result().thenApply(applied -> applied.getRevision(write.path()));
   }
 
-  private void sendGroup(Group group, @Nullable CompletableFuture<Applied> predecessor, Executor sender) {
+  private void sendGroup(
+      Group group, @Nullable CompletableFuture<Applied> predecessor, Executor sender) {
     var _ =
         group
             .result()

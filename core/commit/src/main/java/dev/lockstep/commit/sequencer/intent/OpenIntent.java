@@ -202,7 +202,10 @@ public final class OpenIntent {
    * The old revision is kept, so that no later write of this object can succeed.
    */
   synchronized Optional<Operation> startMarking() {
-    if (revision == null || intent.isDiscarded() || intent.refusal() != null || !getLeaseAge().isOverdue()) {
+    if (revision == null
+        || intent.isDiscarded()
+        || intent.refusal() != null
+        || !getLeaseAge().isOverdue()) {
       return Optional.empty();
     }
     intent = intent.toDiscarded();

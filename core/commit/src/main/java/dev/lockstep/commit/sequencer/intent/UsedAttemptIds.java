@@ -1,14 +1,14 @@
 package dev.lockstep.commit.sequencer.intent;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 
 import dev.lockstep.commit.proto.CommitProtos.OpenTicket;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * Keeps a late copy of a request from opening an attempt whose id the writer has chosen, after the
- * writer has been told its fate. It remembers the latest ids. A request carries a ticket from before
- * its first copy, and is refused once an id that was added since then has been forgotten. See
- * journal/one-request-commits.md. Not thread-safe.
+ * writer has been told its fate. It remembers the latest ids. A request carries a ticket from
+ * before its first copy, and is refused once an id that was added since then has been forgotten.
+ * See journal/one-request-commits.md. Not thread-safe.
  */
 final class UsedAttemptIds {
   enum Use {
@@ -33,7 +33,10 @@ final class UsedAttemptIds {
   }
 
   OpenTicket createTicket() {
-    return OpenTicket.newBuilder().setEpoch(epoch).setUsedIdCount(forgottenCount + ids.size()).build();
+    return OpenTicket.newBuilder()
+        .setEpoch(epoch)
+        .setUsedIdCount(forgottenCount + ids.size())
+        .build();
   }
 
   boolean isValid(OpenTicket ticket) {

@@ -1,8 +1,7 @@
 package dev.lockstep.commit.sequencer.screen;
 
-import com.google.common.collect.Lists;
+import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableTarget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -34,6 +33,12 @@ public final class ExpectedReruns {
   }
 
   private static int hashTables(ChangeSet changeSet) {
-    return Lists.transform(changeSet.listTargets(), TableTarget::tableId).hashCode();
+    int hash = 0;
+    for (Change change : changeSet.changes()) {
+      if (change instanceof Change.OnTable edit) {
+        hash = 31 * hash + Long.hashCode(edit.target().tableId());
+      }
+    }
+    return hash;
   }
 }
