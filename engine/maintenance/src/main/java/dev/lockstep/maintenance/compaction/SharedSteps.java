@@ -1,6 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
-import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lockstep.commit.retention.SnapshotLease;
 import dev.lockstep.commit.retention.VersionSelector;
@@ -13,7 +13,6 @@ import dev.lockstep.maintenance.MaintenanceMetrics;
 import dev.lockstep.maintenance.MergeHelper;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,7 +28,10 @@ import java.util.function.BooleanSupplier;
  */
 final class SharedSteps {
   /** Each delegated step is planned on this node. */
-  private static final int MAX_HELPER_COUNT = 64;
+  private static final int MAX_DELEGATED_STEP_COUNT = 64;
+
+ /** Runs one step at a time. A helper gets as many slots as this node has threads. */
+ private record HelperSlot(MergeHelper helper, int index) {}
 
   /**
    * Plans a step, holds its claims while {@code helper} runs it, and returns whether it committed.
@@ -46,8 +48,7 @@ final class SharedSteps {
   private final StepQueue queue;
   private final AtomicInteger runningCount = new AtomicInteger();
 
-  /** A helper has one step of this node at a time. */
-  private final Map<MergeHelper, StepQueue> queuesByHelper = new ConcurrentHashMap<>();
+  private final Map<HelperSlot, StepQueue> queuesBySlot = new ConcurrentHashMap<>();
 
   private volatile boolean isClosed;
 
@@ -92,11 +93,11 @@ final class SharedSteps {
       return false;
     }
     List<MergeHelper> helpers = duties.listMergeHelpers();
-    queuesByHelper.keySet().retainAll(Set.copyOf(helpers));
-    for (MergeHelper helper : Iterables.limit(helpers, Math.min(excessCount, MAX_HELPER_COUNT))) {
-      queuesByHelper
-          .computeIfAbsent(
-              helper,
+    queuesBySlot.keySet().removeIf(slot -> !helpers.contains(slot.helper));
+int stepCount = Ints.min(excessCount, helpers.size() * threadCount, MAX_DELEGATED_STEP_COUNT);
+for (int index = 0; index < stepCount; index++) {
+MergeHelper helper = helpers.get(index % helpers.size());
+queuesBySlot.computeIfAbsent(new HelperSlot(helper, index / helpers.size()),
               _ ->
                   new StepQueue(
                       context, metrics, MoreExecutors.newSequentialExecutor(context.scheduler())))
