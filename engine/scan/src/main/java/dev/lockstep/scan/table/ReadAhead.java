@@ -370,7 +370,13 @@ final class ReadAhead {
     store.getReadAheadBudget().releaseBytes(load.heapBytes);
     isHeapExhausted &= load.heapBytes == 0;
     boolean isSegment = load.split instanceof SegmentSplit;
-    hasReadSegment |= isSegment;
+    // A file that came whole with its footer has no load of a segment.
+    hasReadSegment |=
+        isSegment
+            || (loadCount > 1
+                && load.split instanceof ScanEntry entry
+                && entry.getHandle().getFile().location().isImported()
+                && store.isInMemory(entry.getHandle().getFile().location()));
     window =
         switch (demand) {
           case INCREMENTAL -> Math.min(MAX_INCREMENTAL_WINDOW, window + (isSegment ? 4 : 1));
