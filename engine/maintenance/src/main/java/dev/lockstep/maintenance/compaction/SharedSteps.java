@@ -30,8 +30,8 @@ final class SharedSteps {
   /** Each delegated step is planned on this node. */
   private static final int MAX_DELEGATED_STEP_COUNT = 64;
 
- /** Runs one step at a time. A helper gets as many slots as this node has threads. */
- private record HelperSlot(MergeHelper helper, int index) {}
+  /** Runs one step at a time. A helper gets as many slots as this node has threads. */
+  private record HelperSlot(MergeHelper helper, int index) {}
 
   /**
    * Plans a step, holds its claims while {@code helper} runs it, and returns whether it committed.
@@ -94,10 +94,12 @@ final class SharedSteps {
     }
     List<MergeHelper> helpers = duties.listMergeHelpers();
     queuesBySlot.keySet().removeIf(slot -> !helpers.contains(slot.helper));
-int stepCount = Ints.min(excessCount, helpers.size() * threadCount, MAX_DELEGATED_STEP_COUNT);
-for (int index = 0; index < stepCount; index++) {
-MergeHelper helper = helpers.get(index % helpers.size());
-queuesBySlot.computeIfAbsent(new HelperSlot(helper, index / helpers.size()),
+    int stepCount = Ints.min(excessCount, helpers.size() * threadCount, MAX_DELEGATED_STEP_COUNT);
+    for (int index = 0; index < stepCount; index++) {
+      MergeHelper helper = helpers.get(index % helpers.size());
+      queuesBySlot
+          .computeIfAbsent(
+              new HelperSlot(helper, index / helpers.size()),
               _ ->
                   new StepQueue(
                       context, metrics, MoreExecutors.newSequentialExecutor(context.scheduler())))
