@@ -1,5 +1,6 @@
 package dev.lockstep.scan.cache;
 
+import java.util.concurrent.CountDownLatch;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.Checksums;
@@ -14,9 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.StampedLock;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,10 @@ import org.slf4j.LoggerFactory;
  * Immutable byte arrays in local files, which survive a restart. Each file ends with a checksum of
  * its name and content, so a torn or damaged file is a miss. A failing disk fails no read.
  * Thread-safe.
+ *
+ * <p>One platform thread creates and deletes the files. On a busy disk those calls block for
+ * hundreds of milliseconds, and a virtual thread would hold its carrier meanwhile. See
+ * journal/carrier-stalls.md.
  */
 public final class DiskCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -36,19 +45,34 @@ public final class DiskCache implements AutoCloseable {
   /** A disk that hangs must not keep the node from exiting. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_PENDING_BYTES =
+      (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  private static final ScopedValue<Boolean> IS_WRITING = ScopedValue.newInstance();
+
+  /** Its reads count as uses of the file. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record PendingContent(byte[] bytes, boolean isReadAhead, AtomicInteger readCount) {}
+
   private final Path directory;
   private final CacheBudget budget;
   private final SlotMap<String, Path> files;
-  private final AtomicBoolean isFailing = new AtomicBoolean();
 
-  /** Each write of a file holds it in shared mode. */
-  private final StampedLock closeLock = new StampedLock();
+  /** The contents that wait for {@link #writer}. Reads are served from here meanwhile. */
+  private final Map<String, PendingContent> pendingContents = new ConcurrentHashMap<>();
 
-  private volatile boolean isClosed;
+  private final Semaphore pendingBytePermits = new Semaphore(MAX_PENDING_BYTES, /* fair= */ true);
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("disk-cache").daemon().factory());
+  private final AtomicInteger taskCount = new AtomicInteger();
+
+  /** Confined to {@link #writer}. */
+  private boolean isFailing;
 
   public DiskCache(Path directory, long capacityBytes) {
     this.directory = directory;
-    this.budget = new CacheBudget(capacityBytes, MAX_FILE_COUNT, path -> deleteFile((Path) path));
+    this.budget =
+        new CacheBudget(capacityBytes, MAX_FILE_COUNT, path -> scheduleDeletion((Path) path));
     this.files = new SlotMap<>(budget);
   }
 
@@ -76,11 +100,16 @@ public final class DiskCache implements AutoCloseable {
   }
 
   public boolean contains(String name) {
-    return files.peekValue(name) != null;
+    return pendingContents.containsKey(name) || files.peekValue(name) != null;
   }
 
   /** Returns the content of {@code name}, which has {@code length} bytes, or null on a miss. */
   public byte @Nullable [] read(String name, int length) {
+    PendingContent pending = pendingContents.get(name);
+    if (pending != null) {
+      pending.readCount().incrementAndGet();
+      return pending.bytes();
+    }
     Path path = files.findValue(name);
     if (path == null) {
       return null;
@@ -99,19 +128,110 @@ public final class DiskCache implements AutoCloseable {
     return null;
   }
 
-  /** Stores {@code content}. If {@code isReadAhead}, its first read does not count as a reuse. */
+  /**
+   * Stores {@code content}, which nobody may modify, and waits only while too many bytes are
+   * pending. If {@code isReadAhead}, its first read does not count as a reuse.
+   */
   public void write(String name, byte[] content, boolean isReadAhead) {
-    long stamp = closeLock.readLock();
-    try {
-      if (!isClosed) {
-        writeFile(name, content, isReadAhead);
-      }
-    } finally {
-      closeLock.unlockRead(stamp);
+    pendingBytePermits.acquireUninterruptibly(countPermits(content));
+    scheduleWrite(name, content, isReadAhead);
+  }
+
+  /** Like {@link #write}, but drops {@code content} instead of waiting. */
+  public void offer(String name, byte[] content) {
+    if (!pendingBytePermits.hasQueuedThreads()
+        && pendingBytePermits.tryAcquire(countPermits(content))) {
+      scheduleWrite(name, content, /* isReadAhead= */ false);
     }
   }
 
-  private void writeFile(String name, byte[] content, boolean isReadAhead) {
+  private static int countPermits(byte[] content) {
+    return Math.clamp(content.length, FILE_SYSTEM_BLOCK_BYTES, MAX_PENDING_BYTES);
+  }
+
+  private void scheduleWrite(String name, byte[] content, boolean isReadAhead) {
+    PendingContent pending = new PendingContent(content, isReadAhead, new AtomicInteger());
+    if (pendingContents.putIfAbsent(name, pending) != null) {
+      pendingBytePermits.release(countPermits(content));
+      return;
+    }
+    Runnable release =
+        () -> {
+          pendingContents.remove(name);
+          pendingBytePermits.release(countPermits(content));
+        };
+    Runnable write =
+        () -> {
+          try {
+            // Rewriting a file would truncate it under its readers.
+            if (files.peekValue(name) == null) {
+              writeFile(name, pending);
+            }
+          } finally {
+            release.run();
+          }
+        };
+    if (!trySchedule(write)) {
+      release.run();
+    }
+  }
+
+  private void scheduleDeletion(Path path) {
+    Runnable deletion =
+        () -> {
+          // The file may have been written again since its eviction.
+          if (files.peekValue(path.toFile().getName()) == null) {
+            deleteFile(path);
+          }
+        };
+    // The writer deletes at once, so that a queue of writes cannot exceed the capacity.
+    if (IS_WRITING.isBound() || !trySchedule(deletion)) {
+      deletion.run();
+    }
+  }
+
+  /** Returns false once the cache is closed. */
+  private boolean trySchedule(Runnable task) {
+    taskCount.incrementAndGet();
+    try {
+      writer.execute(
+          () -> {
+            try {
+              ScopedValue.where(IS_WRITING, true).run(task);
+            } finally {
+              taskCount.decrementAndGet();
+            }
+          });
+      return true;
+    } catch (RejectedExecutionException _) {
+      taskCount.decrementAndGet();
+      return false;
+    }
+  }
+
+  /** See {@link CacheBudget#evictIdleValues}. Returns once the files are deleted. */
+  public void evictIdleFiles(int maxIdleSweepCount) {
+    CountDownLatch end = new CountDownLatch(1);
+    Runnable sweep =
+        () -> {
+          try {
+            budget.evictIdleValues(maxIdleSweepCount);
+          } finally {
+            end.countDown();
+          }
+        };
+    if (trySchedule(sweep)) {
+      Uninterruptibles.awaitUninterruptibly(end);
+    }
+  }
+
+  /** Returns whether any file is still to be written or deleted. */
+  public boolean hasPendingTasks() {
+    return taskCount.get() > 0;
+  }
+
+  private void writeFile(String name, PendingContent pending) {
+    byte[] content = pending.bytes();
     Path path = directory.resolve(name);
     try {
       if (!Files.isDirectory(directory)) {
@@ -123,31 +243,30 @@ public final class DiskCache implements AutoCloseable {
       }
     } catch (IOException e) {
       deleteFile(path);
-      if (!isFailing.getAndSet(true)) {
+      if (!isFailing) {
+        isFailing = true;
         // Uploads and spill files need the same disk, and cannot do without it.
         LOG.warn("Writing to the cache in {} failed; evicting all of its files", directory, e);
         budget.evictIdleValues(0);
       }
       return;
     }
-    isFailing.set(false);
+    isFailing = false;
     CacheSlot<Path> slot = files.getSlot(name);
     slot.set(path, roundToBlocks((long) content.length + Integer.BYTES));
-    if (isReadAhead) {
+    if (pending.isReadAhead()) {
       slot.discountNextUse();
+    }
+    for (int count = pending.readCount().get(); count > 0; count--) {
+      var _ = slot.get();
     }
   }
 
-  /**
-   * Stops the writes of requests that are still running, and waits for those begun. The files stay.
-   */
+  /** Refuses further writes, and waits for the pending ones. The files stay. */
   @Override
   public void close() {
-    isClosed = true;
-    Lock exclusive = closeLock.asWriteLock();
-    if (Uninterruptibles.tryLockUninterruptibly(exclusive, CLOSE_TIMEOUT)) {
-      exclusive.unlock();
-    }
+    writer.shutdown();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(writer, CLOSE_TIMEOUT);
   }
 
   private static int computeChecksum(String name, byte[] content) {

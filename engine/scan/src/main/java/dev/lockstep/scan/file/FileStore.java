@@ -173,7 +173,7 @@ public final class FileStore {
     byte[] content = smallFiles.copyFile(location);
     String name = FileRange.ofFooter(location).computeCacheName();
     if (content != null && !disk.contains(name)) {
-      disk.write(name, content, /* isReadAhead= */ false);
+      disk.offer(name, content);
     }
   }
 
@@ -181,13 +181,13 @@ public final class FileStore {
     if (range.hasAllBytes() && mayBeInMemory(range.location())) {
       smallFiles.addFile(range.location(), content);
     }
-    if (mode.writesToDisk()
-        && isAdmittedToDisk(range)
-        && (mode.readsFromDisk() || isWorthEvicting(range))) {
-      disk.write(
-          range.computeCacheName(),
-          content,
-          /* isReadAhead= */ mode.readsFromDisk() && range.blocks() != null);
+    if (!mode.writesToDisk() || !isAdmittedToDisk(range)) {
+      return;
+    }
+    if (mode.readsFromDisk()) {
+      disk.write(range.computeCacheName(), content, /* isReadAhead= */ range.blocks() != null);
+    } else if (isWorthEvicting(range)) {
+      disk.offer(range.computeCacheName(), content);
     }
   }
 

@@ -172,7 +172,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     residentTables.discardBuffers();
     memory.evictIdleValues(sweepCount);
     smallFiles.eraseOldFiles(sweepCount);
-    disk.getBudget().evictIdleValues(sweepCount);
+    disk.evictIdleFiles(sweepCount);
   }
 
   @Override
@@ -446,7 +446,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   }
 
   public boolean hasBackgroundWork() {
-    return backgroundTaskCount.get() > 0;
+    return backgroundTaskCount.get() > 0 || disk.hasPendingTasks();
   }
 
   public ScanCounters getTotals() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.FileInputStream;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,5 +39,28 @@ class DiskCacheTest {
 
     cache.write("late", new byte[1], /* isReadAhead= */ false);
     assertThat(directory.resolve("late")).doesNotExist();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void servesAndDropsContentsWhileDiskIsBlocked(@TempDir Path directory) throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    byte[] content = new byte[CONTENT_BYTES];
+    try (DiskCache cache = new DiskCache(directory, Long.MAX_VALUE / 4)) {
+      // The writer blocks in opening the pipe.
+      cache.write("pipe", content, /* isReadAhead= */ false);
+      cache.write("pending", new byte[] {7}, /* isReadAhead= */ false);
+      int offerCount = 0;
+      do {
+        cache.offer("offered" + ++offerCount, content);
+      } while (cache.contains("offered" + offerCount) && offerCount < 100);
+
+      assertThat(offerCount).as("the first dropped offer").isLessThan(100);
+      assertThat(cache.read("pending", 1)).containsExactly(7);
+      assertThat(directory.resolve("pending")).doesNotExist();
+      assertThat(Files.readAllBytes(pipe)).hasSize(CONTENT_BYTES + Integer.BYTES);
+    }
+    assertThat(directory.resolve("pending")).hasSize(1 + Integer.BYTES);
   }
 }
