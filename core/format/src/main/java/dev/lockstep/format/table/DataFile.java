@@ -67,6 +67,12 @@ public record DataFile(
   /** From this level on, a file of an unkeyed table holds no recent rows. */
   public static final int MIN_HISTORY_LEVEL = 4;
 
+  /** In an unkeyed table, the level of the rows that are far older than the rest of their merge. */
+  public static final int LATE_ROWS_LEVEL = 2;
+
+  /** The level of the first merge of those. */
+  public static final int MERGED_LATE_ROWS_LEVEL = 5;
+
   private static final List<Resolution> RESOLUTIONS = List.of(Resolution.values());
 
   public DataFile {
@@ -337,5 +343,10 @@ public record DataFile(
         proto.getPageIndexBytes(),
         proto.hasKeyIndex() ? StoredKeyIndex.fromProto(proto.getKeyIndex()) : null,
         proto.getIsBatch() ? FileEncoding.BATCH : FileEncoding.PARQUET);
+  }
+
+  /** In an unkeyed table, returns whether the file has rows that arrived late, and recently. */
+  public boolean hasLateRows() {
+    return level == LATE_ROWS_LEVEL || level == MERGED_LATE_ROWS_LEVEL;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.LayoutSummary;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,7 @@ final class HistoryLevels {
   static final int SEALED = 1;
 
   /** Outliers that are too few for a sealed file. */
-  static final int EARLIER = 2;
+  static final int EARLIER = DataFile.LATE_ROWS_LEVEL;
 
   static final int LATER = 3;
 

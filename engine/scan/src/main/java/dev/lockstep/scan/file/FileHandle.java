@@ -118,6 +118,11 @@ public final class FileHandle {
     }
   }
 
+  /** Like {@link #releaseMemory}, but keeps the footer. */
+  public void releaseColumns() {
+    Objects.requireNonNullElse(peekSegments(), List.<Segment>of()).forEach(Segment::releaseMemory);
+  }
+
   /** Evicts everything that was decoded from the file. */
   public void releaseMemory() {
     List<Segment> segments = peekSegments();

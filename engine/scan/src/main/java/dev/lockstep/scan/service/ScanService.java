@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.scan.file.FileHandle;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -230,6 +231,20 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
    */
   public Scan openFileScan(ScanContext context, ScanRequest request, DataFile file) {
     return LiveRowScan.openFile(context, index, request, file);
+  }
+
+  /**
+   * Returns a task that evicts the columns of {@code file} that are decoded from now on, unless
+   * statements are likely to read them.
+   */
+  public Runnable prepareColumnEviction(Table table, DataFile file) {
+    FileHandle handle = store.getSharedHandle(table.getId(), file);
+    boolean isRead =
+        handle.countDecodedBytes() > 0
+            || (isFollowed(table)
+                && (!residentTables.isResident(table.getName())
+                    || file.hasLateRows()));
+    return isRead ? () -> {} : handle::releaseColumns;
   }
 
   /** See {@link LiveRowScan#openUntouchedGroups}. */

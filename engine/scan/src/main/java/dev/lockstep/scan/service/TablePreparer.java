@@ -216,7 +216,7 @@ final class TablePreparer {
       // A shard has received the rows before, and reads them again only for a view.
       boolean isRead =
           shard.isWhole()
-              ? !isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile())
+              ? isReadByViews(file.getFile()) || (!isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile()))
               : watch.lacksUsedPartial(file.getFile());
       if (!isRead) {
         // A small file has no separate footer.
@@ -267,6 +267,11 @@ final class TablePreparer {
                 var _ = segment.touchColumns(groupColumns);
               });
         });
+  }
+
+  /** Late rows are too sparse for partial aggregates, and too old to be resident. */
+  private boolean isReadByViews(DataFile file) {
+    return view.getPrimaryKey().isEmpty() && file.hasLateRows() && watch.lacksUsedPartial(file);
   }
 
   /** Few scans read such a file, and its columns would cost the collector more than their scans. */
