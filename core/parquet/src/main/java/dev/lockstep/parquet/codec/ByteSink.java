@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.codec;
 
+import dev.lockstep.common.ArrayPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -27,8 +28,34 @@ public final class ByteSink extends OutputStream {
   private byte[] bytes;
   private int size;
 
+  private final boolean isPooled;
+
   public ByteSink(int initialCapacity) {
-    bytes = new byte[initialCapacity];
+    this(initialCapacity, /* isPooled= */ false);
+  }
+
+  private ByteSink(int initialCapacity, boolean isPooled) {
+    this.bytes = new byte[initialCapacity];
+    this.isPooled = isPooled;
+  }
+
+  /** Returns a sink whose {@link #getArray} is valid only until the next write. */
+  public static ByteSink createPooled(int initialCapacity) {
+    return new ByteSink(initialCapacity, /* isPooled= */ true);
+  }
+
+  /** Empties the sink, and gives its array to the {@link ArrayPool}. */
+  public void releaseMemory() {
+    ArrayPool.BYTES.releaseArray(bytes);
+    bytes = new byte[0];
+    size = 0;
+  }
+
+  private void growArray(int capacity) {
+    bytes =
+        isPooled
+            ? ArrayPool.BYTES.growArray(bytes, size, capacity)
+            : Arrays.copyOf(bytes, capacity);
   }
 
   @Override
@@ -178,14 +205,14 @@ public final class ByteSink extends OutputStream {
   /** Like {@link #reserve}, without spare capacity. */
   public void reserveExactly(int length) {
     if (length > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.addExact(size, length));
+      growArray(Math.addExact(size, length));
     }
   }
 
   /** Makes room for {@code length} more bytes. */
   public void reserve(int length) {
     if (length > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), 2 * bytes.length));
+      growArray(Math.max(Math.addExact(size, length), 2 * bytes.length));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.read;
 
+import dev.lockstep.common.ArrayPool;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.parquet.ByteSource;
@@ -84,6 +85,9 @@ final class PageReader {
   private long offset;
   private boolean hasDictionary;
 
+  /** Null unless {@link #reusePageBuffer} was called. */
+  private byte @Nullable [] pageBuffer;
+
   /** The data page that {@link #readPage} is returning in parts. */
   private @Nullable LargePage streamedPage;
 
@@ -140,6 +144,19 @@ final class PageReader {
       }
     }
     return skippedCount;
+  }
+
+  /** Makes each page valid only until the next is read, or {@link #releasePageBuffer} is called. */
+  void reusePageBuffer() {
+    // Only this decompressor accepts an output that is longer than the page.
+    pageBuffer = codec == CompressionCodec.ZSTD ? new byte[0] : null;
+  }
+
+  void releasePageBuffer() {
+    if (pageBuffer != null) {
+      ArrayPool.BYTES.releaseArray(pageBuffer);
+      pageBuffer = null;
+    }
   }
 
   /** Takes the next page if it is to be streamed, and otherwise returns null. */
@@ -360,7 +377,10 @@ final class PageReader {
     }
     byte[] input = content.array();
     int inputOffset = content.arrayOffset() + content.position();
-    byte[] output = new byte[size];
+    if (pageBuffer != null && pageBuffer.length < size) {
+      pageBuffer = ArrayPool.BYTES.growArray(pageBuffer, 0, size);
+    }
+    byte[] output = pageBuffer == null ? new byte[size] : pageBuffer;
     long actualSize =
         switch (codec) {
           case ZSTD -> ZstdContexts.decompressBytes(input, inputOffset, length, output);
@@ -382,7 +402,7 @@ final class PageReader {
                   "compression %s is not supported; use ZSTD or SNAPPY".formatted(codec));
         };
     checkState(actualSize == size, "a page has %s bytes instead of %s", actualSize, size);
-    return ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN);
+    return ByteBuffer.wrap(output).slice(0, size).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static int readAndClose(InputStream input, byte[] output) throws IOException {

@@ -70,6 +70,7 @@ public final class VectorDecoder {
     ValueConverter converter = new ValueConverter(column, scale);
     VectorDecoder decoder = new VectorDecoder(converter, values, rowCount);
     PageReader pages = new PageReader(source, column, chunk, RowGroupLimits.TARGET_BYTES);
+    pages.reusePageBuffer();
     LargePage dictionary = pages.openLargeDictionary();
     if (dictionary != null) {
       converter.deferDictionary(dictionary.getRemainingCount());
@@ -87,6 +88,7 @@ public final class VectorDecoder {
         }
       }
     }
+    pages.releasePageBuffer();
     if (dictionary != null) {
       converter.readUsedEntries(dictionary);
       dictionary.close();

@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.write;
 
+import dev.lockstep.common.ArrayPool;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Timestamps;
@@ -76,7 +77,24 @@ public final class ColumnBuffer {
   /** Returns a buffer without limits, in which {@link #reserveValues} must make room for values. */
   public static ColumnBuffer createGrowing(Column column) {
     return new ColumnBuffer(
-        column, Integer.MAX_VALUE, new long[0], new ByteSink(0), Integer.MAX_VALUE);
+        column, Integer.MAX_VALUE, new long[0], ByteSink.createPooled(0), Integer.MAX_VALUE);
+  }
+
+  /** Returns a buffer for {@link #releaseMemory}. */
+  static ColumnBuffer createPooled(Column column, int maxRowCount) {
+    return new ColumnBuffer(
+        column,
+        maxRowCount,
+        ArrayPool.LONGS.takeArray(maxRowCount),
+        ByteSink.createPooled(0),
+        Integer.MAX_VALUE);
+  }
+
+  /** Gives the arrays to the {@link ArrayPool}. No value can be read afterwards. */
+  public void releaseMemory() {
+    ArrayPool.LONGS.releaseArray(numbers);
+    numbers = new long[0];
+    bytes.releaseMemory();
   }
 
   /**
@@ -91,8 +109,9 @@ public final class ColumnBuffer {
       long maxCount = minCapacity + Math.max(0, expectedRowCount - rowCount);
       long capacity = Math.max(expectedCount, minCapacity) * 5 / 4;
       numbers =
-          Arrays.copyOf(
+          ArrayPool.LONGS.growArray(
               numbers,
+              valueCount,
               Math.toIntExact(
                   rowCount > expectedRowCount ? capacity : Math.min(capacity, maxCount)));
     }

@@ -40,6 +40,8 @@ public final class ColumnChunkEncoder {
   /** Each value's index in {@link #entries}, or null if the chunk has no dictionary page. */
   private final int @Nullable [] entryIndexes;
 
+  private final Optional<Dictionary> pooledDictionary;
+
   public ColumnChunkEncoder(ColumnBuffer values, EncodingProfile profile) {
     this.profile = profile;
     this.column = values.getColumn();
@@ -68,6 +70,7 @@ public final class ColumnChunkEncoder {
       dictionary =
           Dictionary.build(values, ColumnBounds.MAX_VALUE_COUNT, /* keepsIndexes= */ false);
     }
+    this.pooledDictionary = dictionary;
     this.entries = dictionary.map(Dictionary::copyEntries).orElse(values);
     this.statistics = new ChunkStatistics(entries, values.getNullCount());
     // A dictionary that holds -0.0 would make every Iceberg export rewrite the file.
@@ -83,7 +86,7 @@ public final class ColumnChunkEncoder {
   }
 
   /**
-   * With {@code levels}, the values are the scalars of {@code rowCount} rows of a nested column.
+   * With {@code levels}, the values are the scalars of {@code rowCount} rows of a nested column. Call it only once.
    */
   EncodedChunk writeChunk(PageWriter writer, @Nullable ShreddedColumn levels, int rowCount) {
     Encoding encoding = chooseEncoding();
@@ -97,6 +100,7 @@ public final class ColumnChunkEncoder {
       writer.writeDictionaryPage(entries.getValueCount());
     }
     writeDataPages(encoding, writer, levels, rowCount);
+    pooledDictionary.ifPresent(Dictionary::releaseMemory);
     return new EncodedChunk(
         column,
         rowCount,

@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.write;
 
+import dev.lockstep.common.ArrayPool;
 import com.google.common.math.IntMath;
 import java.util.Arrays;
 import java.util.Optional;
@@ -20,6 +21,7 @@ final class Dictionary {
   private static final int MAX_DIRECT_SLOTS_PER_ENTRY = 8;
 
   private final ColumnBuffer values;
+  private final int maxSize;
   private final boolean keepsIndexes;
 
   /** Starts short, because a column of mostly distinct values ends the attempt early. */
@@ -40,21 +42,28 @@ final class Dictionary {
   private Dictionary(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     this.values = values;
     this.keepsIndexes = keepsIndexes;
-    this.firstIndexes = new int[maxSize];
-    this.keys = new long[maxSize];
+    this.firstIndexes = ArrayPool.INTS.takeArray(maxSize);
+    this.keys = ArrayPool.LONGS.takeArray(maxSize);
+    this.maxSize = maxSize;
   }
 
   /** Returns empty if {@code values} has, or seems to have, more than {@code maxSize} values. */
   static Optional<Dictionary> build(ColumnBuffer values, int maxSize, boolean keepsIndexes) {
     Dictionary dictionary = new Dictionary(values, maxSize, keepsIndexes);
-    return dictionary.tryAddValues() ? Optional.of(dictionary) : Optional.empty();
+    boolean isComplete = dictionary.tryAddValues();
+    ArrayPool.INTS.releaseArray(dictionary.slots);
+    ArrayPool.LONGS.releaseArray(dictionary.keys);
+    if (!isComplete) {
+      dictionary.releaseMemory();
+    }
+    return isComplete ? Optional.of(dictionary) : Optional.empty();
   }
 
   private boolean tryAddValues() {
     int valueCount = values.getValueCount();
     if (keepsIndexes && !values.isBinary()) {
       long[] numbers = values.getNumbers();
-      long maxSpan = (long) MAX_DIRECT_SLOTS_PER_ENTRY * keys.length;
+      long maxSpan = (long) MAX_DIRECT_SLOTS_PER_ENTRY * maxSize;
       long min = numbers[0];
       long max = min;
       for (int i = 0; i < valueCount && Long.compareUnsigned(max - min, maxSpan) < 0; ) {
@@ -67,11 +76,12 @@ final class Dictionary {
         return tryAddCloseNumbers(min, (int) (max - min));
       }
     }
-    slots = new int[IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * keys.length)];
+    // The pool rounds no power of two.
+    clearSlots(IntMath.ceilingPowerOfTwo(SLOTS_PER_ENTRY * maxSize));
     shift = Long.numberOfLeadingZeros(slots.length - 1L);
     for (int start = 0, end; start < valueCount; start = end) {
       end = start == 0 ? Math.min(valueCount, 2 * SAMPLE_SIZE) : valueCount;
-      entryIndexes = keepsIndexes ? Arrays.copyOf(entryIndexes, end) : entryIndexes;
+      entryIndexes = keepsIndexes ? ArrayPool.INTS.growArray(entryIndexes, start, end) : entryIndexes;
       if (!tryAddRange(start, end)) {
         return false;
       }
@@ -81,12 +91,15 @@ final class Dictionary {
 
   private boolean tryAddCloseNumbers(long min, int span) {
     long[] numbers = values.getNumbers();
-    int[] table = new int[span + 1];
-    int[] indexes = new int[values.getValueCount()];
-    for (int index = 0; index < indexes.length; index++) {
+    clearSlots(span + 1);
+    int[] table = slots;
+    int valueCount = values.getValueCount();
+    int[] indexes = ArrayPool.INTS.takeArray(valueCount);
+    entryIndexes = indexes;
+    for (int index = 0; index < valueCount; index++) {
       int slot = (int) (numbers[index] - min);
       if (table[slot] == 0) {
-        if (size == keys.length) {
+        if (size == maxSize) {
           return false;
         }
         firstIndexes[size] = index;
@@ -94,8 +107,12 @@ final class Dictionary {
       }
       indexes[index] = table[slot] - 1;
     }
-    entryIndexes = indexes;
     return true;
+  }
+
+  private void clearSlots(int slotCount) {
+    slots = ArrayPool.INTS.takeArray(slotCount);
+    Arrays.fill(slots, 0, slotCount, 0);
   }
 
   private boolean tryAddRange(int start, int end) {
@@ -144,13 +161,13 @@ final class Dictionary {
 
   /** Returns whether the value at {@code index} gets no new entry. */
   private boolean isFull(int index) {
-    return size == keys.length
+    return size == maxSize
         || (size == SAMPLE_SIZE && index < size + size / 4 && !hasLaterRepetitions(index));
   }
 
   /**
    * Looks up scattered values after {@code start}. If all values fitted, at least {@code size /
-   * keys.length} of them would be expected to have an entry already.
+   * maxSize} of them would be expected to have an entry already.
    */
   private boolean hasLaterRepetitions(int start) {
     int hitCount = 0;
@@ -161,7 +178,7 @@ final class Dictionary {
       int entryIndex = slots[findFirstSlot(key)] - 1;
       hitCount += entryIndex >= 0 && keys[entryIndex] == key ? 1 : 0;
     }
-    return 2L * hitCount * keys.length >= (long) SAMPLE_SIZE * size;
+    return 2L * hitCount * maxSize >= (long) SAMPLE_SIZE * size;
   }
 
   private boolean isEntry(int entryIndex, long key, int index) {
@@ -179,6 +196,13 @@ final class Dictionary {
     return entries;
   }
 
+  /** Nothing may use this dictionary or its indexes afterwards. */
+  void releaseMemory() {
+    ArrayPool.INTS.releaseArray(firstIndexes);
+    ArrayPool.INTS.releaseArray(entryIndexes);
+  }
+
+  /** The array can be longer than the values. */
   int[] getEntryIndexes() {
     return entryIndexes;
   }

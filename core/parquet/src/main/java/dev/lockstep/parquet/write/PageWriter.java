@@ -1,5 +1,6 @@
 package dev.lockstep.parquet.write;
 
+import dev.lockstep.common.ArrayPool;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
@@ -32,7 +33,7 @@ final class PageWriter {
 
   private final ByteSink output;
   private final CompactWriter headers;
-  private final ByteSink page = new ByteSink(256);
+  private final ByteSink page = ByteSink.createPooled(256);
   private byte[] compressed = new byte[0];
   private @Nullable CompressionCodec codec;
   private long savedBytes;
@@ -130,10 +131,17 @@ final class PageWriter {
     return pages;
   }
 
+  /** Call it after the last chunk. */
+  void releaseBuffers() {
+    page.releaseMemory();
+    ArrayPool.BYTES.releaseArray(compressed);
+    compressed = new byte[0];
+  }
+
   private int compressPage() {
     int maxSize = Math.toIntExact(Zstd.compressBound(page.getSize()));
     if (compressed.length < maxSize) {
-      compressed = new byte[maxSize];
+      compressed = ArrayPool.BYTES.growArray(compressed, 0, maxSize);
     }
     return ZstdContexts.compressBytes(page.getArray(), page.getSize(), compressed);
   }

@@ -73,7 +73,7 @@ public final class ParquetEncoder {
 
   public ParquetEncoder(List<Column> columns, EncodingProfile profile) {
     this.profile = profile;
-    this.output = new ByteSink(MAGIC.length);
+    this.output = ByteSink.createPooled(MAGIC.length);
     this.columns = List.copyOf(columns);
     this.footer = new FooterWriter(this.columns, ColumnShredder.writesGroups(columns, profile));
     output.write(MAGIC);
@@ -114,7 +114,7 @@ public final class ParquetEncoder {
     checkArgument(groupRowCount > 0, "groupRowCount=%s is not positive", groupRowCount);
     long offset = getSize();
     PageWriter writer = startRowGroup(groupRowCount);
-    ColumnBuffer values = new ColumnBuffer(columns.getFirst(), groupRowCount);
+    ColumnBuffer values = ColumnBuffer.createPooled(columns.getFirst(), groupRowCount);
     ColumnShredder shredder = new ColumnShredder(columns, profile);
     List<EncodedChunk> chunks = new ArrayList<>(columns.size());
     for (int index = 0; index < columns.size(); index++) {
@@ -122,6 +122,8 @@ public final class ParquetEncoder {
       filler.accept(values, index);
       chunks.add(EncodedChunk.encodeColumn(values, shredder.shredColumn(values), profile, writer));
     }
+    values.releaseMemory();
+    writer.releaseBuffers();
     addRowGroup(chunks, offset);
   }
 
@@ -135,6 +137,7 @@ public final class ParquetEncoder {
         values ->
             chunks.add(
                 EncodedChunk.encodeColumn(values, shredder.shredColumn(values), profile, writer)));
+    writer.releaseBuffers();
     addRowGroup(chunks, offset);
   }
 
@@ -261,7 +264,10 @@ public final class ParquetEncoder {
     footer.writeFooter(rowCount, output);
     output.writeInt(output.getSize() - footerOffset);
     output.write(MAGIC);
-    return output.toByteArray();
+    byte[] content = output.toByteArray();
+    drainedBytes = getSize();
+    output.releaseMemory();
+    return content;
   }
 
   /** Returns whether the file should end here, however small it is. */

@@ -210,4 +210,9 @@ final class BatchEncoder {
   void writeRows(int[] range, int maxRowGroupRowCount, ParquetEncoder encoder) {
     encoder.writeRows(buffers, range, maxRowGroupRowCount);
   }
+
+  /** Call it after the last {@link #writeRows}. */
+  void releaseMemory() {
+    buffers.forEach(ColumnBuffer::releaseMemory);
+  }
 }

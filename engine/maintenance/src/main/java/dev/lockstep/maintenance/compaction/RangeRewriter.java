@@ -159,6 +159,7 @@ final class RangeRewriter {
         }
         rows.writeRows(order, TableRewriter.ROW_GROUP_ROW_COUNT, encoder);
       }
+      rows.releaseMemory();
     } while (remainingBytes > 0 && !encoder.isFooterFull() && reader.hasRows());
   }
 

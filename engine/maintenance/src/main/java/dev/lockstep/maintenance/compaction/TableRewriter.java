@@ -313,15 +313,17 @@ final class TableRewriter {
     List<int[]> ranges =
         batches.sortRows(OutputRanges.listRangeColumns(schema), rangeCount, sortColumns);
     List<RowTimes.Part> parts = times == null ? List.of() : times.divideRows();
-    if (times == null || parts.size() == 1) {
-      return ranges.stream().map(range -> stageRows(batches, range)).toList();
-    }
     List<DataFile> files = new ArrayList<>();
-    for (RowTimes.Part part : parts) {
-      for (int[] rows : times.selectRows(ranges, part)) {
-        files.add(stageRows(batches, rows).withLevel(part.level()));
+    if (times == null || parts.size() == 1) {
+      ranges.forEach(range -> files.add(stageRows(batches, range)));
+    } else {
+      for (RowTimes.Part part : parts) {
+        for (int[] rows : times.selectRows(ranges, part)) {
+          files.add(stageRows(batches, rows).withLevel(part.level()));
+        }
       }
     }
+    batches.releaseMemory();
     return files;
   }
 

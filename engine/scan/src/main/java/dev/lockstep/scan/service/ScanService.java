@@ -1,5 +1,6 @@
 package dev.lockstep.scan.service;
 
+import dev.lockstep.common.ArrayPool;
 import dev.lockstep.scan.file.FileHandle;
 import static java.util.stream.Collectors.toMap;
 
@@ -171,6 +172,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
 
   private void evictIdleValues(int sweepCount) {
     residentTables.discardBuffers();
+    ArrayPool.discardIdleArrays();
     memory.evictIdleValues(sweepCount);
     smallFiles.eraseOldFiles(sweepCount);
     disk.evictIdleFiles(sweepCount);

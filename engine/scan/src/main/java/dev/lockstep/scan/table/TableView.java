@@ -1,5 +1,6 @@
 package dev.lockstep.scan.table;
 
+import dev.lockstep.format.table.PartialAggregate;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
@@ -322,7 +323,7 @@ public final class TableView {
               && (subtree.ref().pack().sequence() > getPackSequence()
                   || subtree.ref().equals(indexRef));
         },
-        entry -> retained.add(entry.hasFile() ? entry.getFile().location() : null));
+        entry -> listFiles(entry).forEach(file -> retained.add(file.location())));
     List<CacheSlot<IndexNode>> nodes = new ArrayList<>();
     List<DataFile> files = new ArrayList<>();
     if (indexRef != null && !retained.contains(indexRef)) {
@@ -333,11 +334,8 @@ public final class TableView {
             !retained.contains(subtree.ref())
                 && subtree.slot().peek() != null
                 && nodes.add(subtree.slot()),
-        entry -> {
-          if (entry.hasFile() && !retained.contains(entry.getFile().location())) {
-            files.add(entry.getFile());
-          }
-        });
+        entry -> files.addAll(listFiles(entry)));
+    files.removeIf(file -> retained.contains(file.location()));
     // The task must not keep this view reachable.
     FileStore store = getStore();
     long tableId = table.getId();
@@ -345,6 +343,20 @@ public final class TableView {
       nodes.forEach(CacheSlot::clear);
       files.forEach(file -> store.releaseFile(tableId, file));
     };
+  }
+
+  /** Returns the file of {@code entry}, if it has one, and the files of its partial aggregates. */
+  private static List<DataFile> listFiles(ScanEntry entry) {
+    if (!entry.hasFile()) {
+      return List.of();
+    }
+    List<DataFile> files = new ArrayList<>(List.of(entry.getFile()));
+    for (PartialAggregate partial : entry.getFile().partials()) {
+      if (partial.file() != null) {
+        files.add(partial.file());
+      }
+    }
+    return files;
   }
 
   /** Evicts the index nodes of this view, and what was decoded from {@code entries}. */
