@@ -141,6 +141,9 @@ public interface QueryEngine extends AutoCloseable {
    */
   void preloadFiles(TableName table, List<DataFile> files);
 
+  /** Returns whether a short statement has ended within the last second. */
+  boolean isServingShortStatements();
+
   /**
    * Returns whether {@code file} is small and now on this node, so that a scan needs no request.
    */

@@ -53,7 +53,7 @@ public final class DatasetCompactor {
 
   private final Scheduler scheduler;
   private final FileWeights weights;
-  private final MergeMemory memory = new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
+  private final MergeMemory memory;
 
   /** Apart from {@link #memory}, which the merges of a round reserve while it holds this. */
   private final MergeMemory predicateMemory = new MergeMemory(Runtime.getRuntime().maxMemory() / 8);
@@ -102,6 +102,8 @@ public final class DatasetCompactor {
       MaintenanceMetrics metrics,
       long maxOutputBytes) {
     this.scheduler = context.scheduler();
+    this.memory =
+        new MergeMemory(Runtime.getRuntime().maxMemory() / 8, engine::isServingShortStatements);
     this.minorPool = RewritePools.createMinorPool(duties.isOnlyDuty());
     this.weights = new FileWeights(maxOutputBytes);
     var cacheBuilder =

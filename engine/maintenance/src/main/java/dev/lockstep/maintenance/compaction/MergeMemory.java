@@ -1,5 +1,7 @@
 package dev.lockstep.maintenance.compaction;
 
+import dev.lockstep.common.MonotonicClock;
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -13,7 +15,17 @@ final class MergeMemory {
   private final int permitCount;
   private final Semaphore permits;
 
+  private final MergePacer pacer;
+
   MergeMemory(long maxBytes) {
+    this(maxBytes, /* isServingStatements= */ () -> false);
+  }
+
+  /** The merges are also paced while {@code isServingStatements}. */
+  MergeMemory(long maxBytes, BooleanSupplier isServingStatements) {
+    pacer =
+        new MergePacer(
+            Runtime.getRuntime().availableProcessors(), isServingStatements, MonotonicClock.SYSTEM);
     permitCount = Math.toIntExact(maxBytes / BYTES_PER_PERMIT);
     permits = new Semaphore(permitCount, /* fair= */ true);
   }
@@ -31,7 +43,7 @@ final class MergeMemory {
     int count = (int) Math.min(Math.ceilDiv(byteCount, BYTES_PER_PERMIT), permitCount);
     permits.acquireUninterruptibly(count);
     try {
-      return merge.get();
+      return pacer.runMerge(merge);
     } finally {
       permits.release(count);
     }

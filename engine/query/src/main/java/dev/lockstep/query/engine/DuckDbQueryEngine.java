@@ -413,6 +413,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
     components.scanner().followDataset(snapshot, dataset);
   }
 
+  @Override
+  public boolean isServingShortStatements() {
+    return components.executorResources().isServingShortStatements();
+  }
+
   /** Returns whether a prefetch or a decoding task is running. */
   public boolean hasBackgroundWork() {
     return components.scanner().hasBackgroundWork();

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The cores that the Java executor's statements share, and its counters. Thread-safe. */
 final class ExecutorResources {
   private static final long SHORT_STATEMENT_PERIOD_NANOS = 100_000_000;
+  private static final long SERVING_PERIOD_NANOS = 1_000_000_000;
 
   /** Spares the cores a write to one cache line for each statement. */
   private static final long RESOLUTION_NANOS = 1_000_000;
@@ -27,7 +28,7 @@ final class ExecutorResources {
   /** The tenant of each statement that has workers. */
   private final Multiset<TenantShare> parallelStatements = ConcurrentHashMultiset.create();
 
-  private volatile long lastShortStatementNanos = System.nanoTime();
+  private volatile long lastShortStatementNanos = System.nanoTime() - SERVING_PERIOD_NANOS;
 
   ExecutorResources(QueryConfig config) {
     this.maxStatementBytes = config.executorMemoryBytes();
@@ -61,6 +62,10 @@ final class ExecutorResources {
     if (nowNanos - lastShortStatementNanos > RESOLUTION_NANOS) {
       lastShortStatementNanos = nowNanos;
     }
+  }
+
+  boolean isServingShortStatements() {
+    return System.nanoTime() - lastShortStatementNanos < SERVING_PERIOD_NANOS;
   }
 
   /** Returns whether such a statement has ended recently, and after {@code startNanos}. */
