@@ -1,5 +1,7 @@
 package dev.lockstep.staging;
 
+import java.util.concurrent.Executor;
+import dev.lockstep.common.ComputeThreads;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
@@ -83,6 +85,9 @@ public final class Stager {
 
   /** A smaller file saves less in that profile than its rewrite for an Iceberg export costs. */
   private static final int MIN_INTERMEDIATE_ROW_COUNT = 8_192;
+
+  /** Encoding this many values takes about 2 ms. */
+  private static final int MIN_LONG_ENCODING_VALUE_COUNT = 80_000;
 
   /** A packed file is held by itself, in the pack and in the sealed pack. */
   private static final int PACKED_COPY_COUNT = 3;
@@ -271,8 +276,12 @@ public final class Stager {
         !isUnique
             ? new RowOrder(primaryKey.selectLastRows(buffers))
             : order.listColumns(rowCount).isEmpty() ? null : new RowOrder(rowCount);
+    Executor executor =
+        (long) rowCount * buffers.size() < MIN_LONG_ENCODING_VALUE_COUNT
+            ? Runnable::run
+            : ComputeThreads::runTask;
     if (rows != null) {
-      order.sortBuffers(buffers, rows);
+      order.sortBuffers(buffers, rows, executor);
     }
     Consumer<ParquetEncoder> writer =
         rows == null
@@ -286,7 +295,7 @@ public final class Stager {
     DataFile file =
         batch.isPresent()
             ? batch.get()
-            : stageFile(schema, writeRowCount, /* isFinal= */ false, writer);
+            : stageFile(schema, writeRowCount, /* isFinal= */ false, encoder -> executor.execute(() -> writer.accept(encoder)));
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);

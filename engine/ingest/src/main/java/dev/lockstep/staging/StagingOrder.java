@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import java.util.concurrent.Executor;
 import dev.lockstep.format.change.ColumnHashes;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
@@ -87,12 +88,14 @@ record StagingOrder(TableSchema schema, Supplier<Optional<Integer>> lookupColumn
         .map(hashes -> new ColumnHashes(column.id(), hashes));
   }
 
-  void sortBuffers(List<ColumnBuffer> buffers, RowOrder order) {
-    order.sortRows(
+  /** {@code executor} returns once its task has run. */
+  void sortBuffers(List<ColumnBuffer> buffers, RowOrder order, Executor executor) {
+    List<ColumnBuffer> keys =
         listColumns(order.getRows().length).stream()
             .map(schema.columns()::indexOf)
             .map(buffers::get)
-            .toList());
+            .toList();
+    executor.execute(() -> order.sortRows(keys));
   }
 
   private ColumnBuffer copyColumn(List<@Nullable Object[]> rows, Column column) {

@@ -1,0 +1,53 @@
+package dev.lockstep.common;
+
+import com.google.common.base.Throwables;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+
+/**
+ * Runs long computations of virtual threads on platform threads, which the kernel preempts. On
+ * their carriers, a burst of them would delay each step of every short request. See
+ * journal/cpu-headroom.md.
+ */
+public final class ComputeThreads {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private static final Executor POOL =
+      new ForkJoinPool(
+          CORE_COUNT,
+          pool -> {
+            ForkJoinWorkerThread thread =
+                new ForkJoinWorkerThread(pool) {
+                  @Override
+                  protected void onStart() {
+                    TimeSlices.requestLongSlice();
+                  }
+                };
+            thread.setName("compute-" + thread.threadId());
+            return thread;
+          },
+          /* handler= */ null,
+          /* asyncMode= */ true);
+
+  private ComputeThreads() {}
+
+  /** Returns once {@code task} has run. It must not wait, or depend on the calling thread. */
+  public static void runTask(Runnable task) {
+    // On few cores, more threads would take the share of the carriers.
+    if (!Thread.currentThread().isVirtual() || CORE_COUNT < TimeSlices.MIN_CORE_COUNT) {
+      task.run();
+      return;
+    }
+    try {
+      CompletableFuture.runAsync(task, POOL).join();
+    } catch (CompletionException e) {
+      if (e.getCause() != null) {
+        Throwables.throwIfUnchecked(e.getCause());
+      }
+      throw e;
+    }
+  }
+}
