@@ -224,5 +224,6 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [telemetry-workload](telemetry-workload.md): Checking 3.6 million rows a second, and where their time goes
 - [volume-collapse](volume-collapse.md): Why 30,000 rows per commit collapsed on 32 cores
 - [full-rate](full-rate.md): From three quarters of the real data rate to all of it
+- [cpu-headroom](cpu-headroom.md): What the slowest queries wait for at the full data rate
 
 [Final checks of 0.3.0](final-checks.md) has the soak and the last fault runs.

@@ -1,13 +1,12 @@
 package dev.lockstep.staging;
 
-import java.util.concurrent.Executor;
-import dev.lockstep.common.ComputeThreads;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.CommitTimer;
+import dev.lockstep.common.ComputeThreads;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.Futures;
 import dev.lockstep.common.LoadMemory;
@@ -46,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -295,7 +295,11 @@ public final class Stager {
     DataFile file =
         batch.isPresent()
             ? batch.get()
-            : stageFile(schema, writeRowCount, /* isFinal= */ false, encoder -> executor.execute(() -> writer.accept(encoder)));
+            : stageFile(
+                schema,
+                writeRowCount,
+                /* isFinal= */ false,
+                encoder -> executor.execute(() -> writer.accept(encoder)));
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);

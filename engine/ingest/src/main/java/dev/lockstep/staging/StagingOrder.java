@@ -1,6 +1,5 @@
 package dev.lockstep.staging;
 
-import java.util.concurrent.Executor;
 import dev.lockstep.format.change.ColumnHashes;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
@@ -12,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package dev.lockstep.parquet.codec;
 
-import dev.lockstep.common.ArrayPool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.common.ArrayPool;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.IOException;

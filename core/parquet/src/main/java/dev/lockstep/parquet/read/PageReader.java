@@ -1,8 +1,8 @@
 package dev.lockstep.parquet.read;
 
-import dev.lockstep.common.ArrayPool;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lockstep.common.ArrayPool;
 import dev.lockstep.parquet.ByteSource;
 import dev.lockstep.parquet.InvalidInputException;
 import dev.lockstep.parquet.codec.DeprecatedLz4;

@@ -86,7 +86,8 @@ public final class ColumnChunkEncoder {
   }
 
   /**
-   * With {@code levels}, the values are the scalars of {@code rowCount} rows of a nested column. Call it only once.
+   * With {@code levels}, the values are the scalars of {@code rowCount} rows of a nested column.
+   * Call it only once.
    */
   EncodedChunk writeChunk(PageWriter writer, @Nullable ShreddedColumn levels, int rowCount) {
     Encoding encoding = chooseEncoding();

@@ -1,7 +1,7 @@
 package dev.lockstep.parquet.write;
 
-import dev.lockstep.common.ArrayPool;
 import com.google.common.math.IntMath;
+import dev.lockstep.common.ArrayPool;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -81,7 +81,8 @@ final class Dictionary {
     shift = Long.numberOfLeadingZeros(slots.length - 1L);
     for (int start = 0, end; start < valueCount; start = end) {
       end = start == 0 ? Math.min(valueCount, 2 * SAMPLE_SIZE) : valueCount;
-      entryIndexes = keepsIndexes ? ArrayPool.INTS.growArray(entryIndexes, start, end) : entryIndexes;
+      entryIndexes =
+          keepsIndexes ? ArrayPool.INTS.growArray(entryIndexes, start, end) : entryIndexes;
       if (!tryAddRange(start, end)) {
         return false;
       }

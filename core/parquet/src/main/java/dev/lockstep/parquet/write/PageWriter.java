@@ -1,10 +1,10 @@
 package dev.lockstep.parquet.write;
 
-import dev.lockstep.common.ArrayPool;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.ImmutableIntArray;
+import dev.lockstep.common.ArrayPool;
 import dev.lockstep.parquet.codec.ByteSink;
 import dev.lockstep.parquet.codec.ZstdContexts;
 import dev.lockstep.parquet.metadata.CompactWriter;

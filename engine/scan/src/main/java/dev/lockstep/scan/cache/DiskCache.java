@@ -1,6 +1,5 @@
 package dev.lockstep.scan.cache;
 
-import java.util.concurrent.CountDownLatch;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.format.Checksums;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One platform thread creates and deletes the files. On a busy disk those calls block for
  * hundreds of milliseconds, and a virtual thread would hold its carrier meanwhile. See
- * journal/carrier-stalls.md.
+ * journal/cpu-headroom.md.
  */
 public final class DiskCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);

@@ -1,13 +1,12 @@
 package dev.lockstep.scan.service;
 
-import dev.lockstep.common.ArrayPool;
-import dev.lockstep.scan.file.FileHandle;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import dev.lockstep.common.ArrayPool;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.root.Snapshot;
@@ -30,6 +29,7 @@ import dev.lockstep.scan.TableScanner;
 import dev.lockstep.scan.ViewAggregator;
 import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.cache.DiskCache;
+import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileRange;
 import dev.lockstep.scan.file.FileStore;
 import dev.lockstep.scan.file.SmallFileCache;
@@ -244,8 +244,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
     boolean isRead =
         handle.countDecodedBytes() > 0
             || (isFollowed(table)
-                && (!residentTables.isResident(table.getName())
-                    || file.hasLateRows()));
+                && (!residentTables.isResident(table.getName()) || file.hasLateRows()));
     return isRead ? () -> {} : handle::releaseColumns;
   }
 

@@ -216,7 +216,8 @@ final class TablePreparer {
       // A shard has received the rows before, and reads them again only for a view.
       boolean isRead =
           shard.isWhole()
-              ? isReadByViews(file.getFile()) || (!isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile()))
+              ? isReadByViews(file.getFile())
+                  || (!isColdHistory(file.getFile()) && !isLeftToResidentRows(file.getFile()))
               : watch.lacksUsedPartial(file.getFile());
       if (!isRead) {
         // A small file has no separate footer.

@@ -1,12 +1,12 @@
 package dev.lockstep.scan.table;
 
-import dev.lockstep.format.table.PartialAggregate;
 import com.google.common.collect.Iterables;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.schema.TableSchema;
 import dev.lockstep.format.table.DataFile;
 import dev.lockstep.format.table.FileEntry;
+import dev.lockstep.format.table.PartialAggregate;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
