@@ -15,6 +15,9 @@ import java.util.concurrent.ForkJoinWorkerThread;
 public final class ComputeThreads {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
+  /** Encoding fewer values takes under 2 ms. */
+  private static final int MIN_VALUE_COUNT = 80_000;
+
   private static final Executor POOL =
       new ForkJoinPool(
           CORE_COUNT,
@@ -34,10 +37,15 @@ public final class ComputeThreads {
 
   private ComputeThreads() {}
 
-  /** Returns once {@code task} has run. It must not wait, or depend on the calling thread. */
-  public static void runTask(Runnable task) {
+  /**
+   * Returns once {@code task} has processed rows of the given size. It must not wait, or depend on
+   * the calling thread.
+   */
+  public static void runTask(long rowCount, int columnCount, Runnable task) {
     // On few cores, more threads would take the share of the carriers.
-    if (!Thread.currentThread().isVirtual() || CORE_COUNT < TimeSlices.MIN_CORE_COUNT) {
+    if (rowCount * columnCount < MIN_VALUE_COUNT
+        || !Thread.currentThread().isVirtual()
+        || CORE_COUNT < TimeSlices.MIN_CORE_COUNT) {
       task.run();
       return;
     }

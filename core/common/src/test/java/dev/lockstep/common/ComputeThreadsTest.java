@@ -20,7 +20,8 @@ class ComputeThreadsTest {
 
     Throwable thrown =
         CompletableFuture.supplyAsync(
-                () -> catchThrowable(() -> ComputeThreads.runTask(task)), Futures.VIRTUAL_THREADS)
+                () -> catchThrowable(() -> ComputeThreads.runTask(36_000, 10, task)),
+                Futures.VIRTUAL_THREADS)
             .join();
 
     assertThat(thrown).isSameAs(failure);

@@ -45,7 +45,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -85,9 +84,6 @@ public final class Stager {
 
   /** A smaller file saves less in that profile than its rewrite for an Iceberg export costs. */
   private static final int MIN_INTERMEDIATE_ROW_COUNT = 8_192;
-
-  /** Encoding this many values takes about 2 ms. */
-  private static final int MIN_LONG_ENCODING_VALUE_COUNT = 80_000;
 
   /** A packed file is held by itself, in the pack and in the sealed pack. */
   private static final int PACKED_COPY_COUNT = 3;
@@ -276,18 +272,16 @@ public final class Stager {
         !isUnique
             ? new RowOrder(primaryKey.selectLastRows(buffers))
             : order.listColumns(rowCount).isEmpty() ? null : new RowOrder(rowCount);
-    Executor executor =
-        (long) rowCount * buffers.size() < MIN_LONG_ENCODING_VALUE_COUNT
-            ? Runnable::run
-            : ComputeThreads::runTask;
     if (rows != null) {
-      order.sortBuffers(buffers, rows, executor);
+      order.sortBuffers(buffers, rows);
     }
     Consumer<ParquetEncoder> writer =
         rows == null
             ? encoder -> encoder.writeColumns(buffers)
             : encoder ->
                 encoder.writeRows(buffers, rows.getRows(), ParquetEncoder.MAX_ROW_GROUP_ROW_COUNT);
+    Consumer<ParquetEncoder> offloadedWriter =
+        encoder -> ComputeThreads.runTask(rowCount, buffers.size(), () -> writer.accept(encoder));
     Optional<DataFile> batch =
         isBatch
             ? tryStageBatch(schema, rows == null ? buffers : selectRows(buffers, rows.getRows()))
@@ -295,11 +289,7 @@ public final class Stager {
     DataFile file =
         batch.isPresent()
             ? batch.get()
-            : stageFile(
-                schema,
-                writeRowCount,
-                /* isFinal= */ false,
-                encoder -> executor.execute(() -> writer.accept(encoder)));
+            : stageFile(schema, writeRowCount, /* isFinal= */ false, offloadedWriter);
     sampledFiles.add(file.location());
     order.hashBuffers(buffers).ifPresent(hashes -> lookupHashes.put(file.location(), hashes));
     return new StagedFile(file, keyHashes);

@@ -1,5 +1,6 @@
 package dev.lockstep.staging;
 
+import dev.lockstep.common.ComputeThreads;
 import dev.lockstep.format.change.ColumnHashes;
 import dev.lockstep.format.filter.KeyHashes;
 import dev.lockstep.format.schema.Column;
@@ -11,7 +12,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -88,14 +88,13 @@ record StagingOrder(TableSchema schema, Supplier<Optional<Integer>> lookupColumn
         .map(hashes -> new ColumnHashes(column.id(), hashes));
   }
 
-  /** {@code executor} returns once its task has run. */
-  void sortBuffers(List<ColumnBuffer> buffers, RowOrder order, Executor executor) {
+  void sortBuffers(List<ColumnBuffer> buffers, RowOrder order) {
     List<ColumnBuffer> keys =
         listColumns(order.getRows().length).stream()
             .map(schema.columns()::indexOf)
             .map(buffers::get)
             .toList();
-    executor.execute(() -> order.sortRows(keys));
+    ComputeThreads.runTask(order.getRows().length, buffers.size(), () -> order.sortRows(keys));
   }
 
   private ColumnBuffer copyColumn(List<@Nullable Object[]> rows, Column column) {

@@ -1,8 +1,8 @@
 package dev.lockstep.maintenance.compaction;
 
 import dev.lockstep.common.MonotonicClock;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Bounds the heap of the large merges that run at once. Thread-safe. */

@@ -254,7 +254,7 @@ final class ScanSources {
   Optional<Batch> aggregateFile(
       Table table, DataFile file, Filter filter, Rollup rollup, long maxHeapBytes) {
     // The rollups of one file share its columns, which would then fill the cache.
-    execution.register(scanner.prepareColumnEviction(table, file)::run);
+    execution.register(scanner.prepareColumnEviction(table, file));
     return new RollupAggregator(table, rollup)
         .aggregateRows(
             request ->
