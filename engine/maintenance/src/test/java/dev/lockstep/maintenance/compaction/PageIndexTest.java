@@ -55,16 +55,10 @@ class PageIndexTest {
   }
 
   private void startEngine(Path directory) {
-    startEngine(directory, /* cacheBytes= */ 1 << 20);
-  }
-
-  private void startEngine(Path directory, long cacheBytes) {
     store = new CountingObjectStore(warehouse.objects);
     engine =
         new DuckDbQueryEngine(
-            QueryConfig.builder(directory.resolve("reader"))
-                .setDecodedFileBytes(cacheBytes)
-                .build(),
+            QueryConfig.builder(directory.resolve("reader")).setDecodedFileBytes(1 << 20).build(),
             store);
   }
 
@@ -88,23 +82,6 @@ class PageIndexTest {
     store.resetCounts();
     assertThat(runQuery(sql + "tenant = 30")).hasSize(1);
     assertThat(store.getRequestCount()).isZero();
-  }
-
-  @Test
-  void cachesWholeRowGroupAtSecondLookupIfTableFits(@TempDir Path directory) {
-    engine.close();
-    startEngine(directory, /* cacheBytes= */ 32 << 20);
-    loadTable(TypeKind.INTEGER, tenant -> tenant);
-    String sql = "SELECT max(noise), max(label) FROM fleet.events WHERE ";
-    long wholeChunkBytes = measureColdBytes(sql + "tenant BETWEEN 30 AND 31");
-
-    assertThat(measureColdBytes(sql + "tenant = 30")).isLessThan(wholeChunkBytes / 3);
-    assertThat(runQuery(sql + "tenant = 10")).hasSize(1);
-
-    store.resetCounts();
-    assertThat(runQuery(sql + "tenant = 50")).hasSize(1);
-    assertThat(store.getRequestCount()).isZero();
-    assertRowsOfTenants();
   }
 
   @ParameterizedTest

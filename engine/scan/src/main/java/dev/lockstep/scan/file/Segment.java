@@ -117,7 +117,6 @@ public final class Segment implements BoundsSource {
   private final @Nullable DecodedColumn @Nullable [] pinnedColumns;
 
   private Map<FileRange, byte[]> fetchedChunks = Map.of();
-  private volatile boolean hasLookup;
 
   Segment(Source source, RowGroupInfo rowGroup, long firstRow, int rowCount) {
     this(source, rowGroup, firstRow, firstRow, rowCount, null);
@@ -259,13 +258,6 @@ public final class Segment implements BoundsSource {
     IndexedPages.Run run = pageIndex.selectPages(context, source, rowGroup, lookup::mayMatch);
     return new Segment(
         source, rowGroup, baseRow, run.firstRow(), (int) (run.endRow() - run.firstRow()), run);
-  }
-
-  /** Returns whether this is the first call. Concurrent callers may all be first. */
-  public boolean markFirstLookup() {
-    boolean isFirst = !hasLookup;
-    hasLookup = true;
-    return isFirst;
   }
 
   /** Returns whether this is a result of {@link #selectPages}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.lockstep.scan.ScanContext;
 import dev.lockstep.scan.ScanCounters;
+import dev.lockstep.scan.cache.CacheBudget;
 import dev.lockstep.scan.column.PackedCodes;
 import dev.lockstep.scan.column.RowSet;
 import dev.lockstep.scan.file.ColumnRef;
@@ -27,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a table that does not fit in the memory cache, a lookup decodes and caches only the slice
  * of a row group from its first to its last match. With a page index, it also fetches only the
- * pages of those rows. In a table that fits, only the first lookup of a row group does, and the
- * next one caches all its rows. See journal/cold-scans.md and journal/page-indexes.md.
+ * pages of those rows. See journal/cold-scans.md and journal/page-indexes.md.
  */
 final class SegmentPreparer {
   /** Smaller chunks cost less than their page index and then their pages. */
@@ -43,7 +43,6 @@ final class SegmentPreparer {
   private final List<ColumnRef> outputColumns;
   private final ReadAheadBudget budget;
   private final @Nullable CompiledFilter lookup;
-  private final boolean exceedsCache;
 
   /**
    * Beyond these, a large scan's columns would only be copied by the garbage collector and then
@@ -72,10 +71,7 @@ final class SegmentPreparer {
     this.deletions = deletions;
     this.outputColumns = outputColumns;
     this.budget = view.getStore().getReadAheadBudget();
-    long tableBytes = view.getRowCount() * Long.BYTES;
-    this.lookup = tableBytes > capacityBytes / SMALL_TABLE_DIVISOR ? filter.findLookup() : null;
-    // Many tables that would each fit do not fit together, so only the unused memory counts.
-    this.exceedsCache = tableBytes > capacityBytes - store.getMemoryBudget().getUsedBytes();
+    this.lookup = exceedsCache(view) ? filter.findLookup() : null;
     this.cacheableBytes = new AtomicLong((long) (share * capacityBytes / 2));
     this.estimatedBytes =
         Suppliers.memoize(
@@ -84,6 +80,14 @@ final class SegmentPreparer {
                     ? Math.round(estimateRowCount(view, filter) / share)
                         * Math.max(1, outputColumns.size())
                     : 0);
+  }
+
+  /** Many tables that would each fit do not fit together, so only the unused memory counts. */
+  private static boolean exceedsCache(TableView view) {
+    CacheBudget memory = view.getStore().getMemoryBudget();
+    long byteCount = view.getRowCount() * Long.BYTES;
+    return byteCount > memory.getCapacityBytes() / SMALL_TABLE_DIVISOR
+        && byteCount > memory.getCapacityBytes() - memory.getUsedBytes();
   }
 
   private static long estimateRowCount(TableView view, CompiledFilter filter) {
@@ -116,8 +120,7 @@ final class SegmentPreparer {
   boolean canSelectPages(SegmentSplit split, List<FileRange> ranges) {
     return lookup != null
         && ranges.stream().anyMatch(range -> range.getLength() >= MIN_INDEXED_RANGE_BYTES)
-        && split.segment().canSelectPages(lookup)
-        && (exceedsCache || split.segment().markFirstLookup());
+        && split.segment().canSelectPages(lookup);
   }
 
   /** Returns the pages with all matching rows, or {@code split} if they are most. It may block. */
@@ -159,8 +162,7 @@ final class SegmentPreparer {
       CompiledFilter filter,
       Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
-    if (lookup != null
-        && ((exceedsCache && segment.isRowGroupOfLargeFile()) || segment.isRunOfPages())) {
+    if (lookup != null && (segment.isRowGroupOfLargeFile() || segment.isRunOfPages())) {
       Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
       if (slice.getRowCount() <= segment.getRowCount() / 2) {
         segment.getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
