@@ -155,6 +155,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [kafka-truncation](kafka-truncation.md): Detecting a Kafka log that was truncated and has grown again
 - [kafka-transactions](kafka-transactions.md): Keeping a producer's transaction in one commit
 - [clones](clones.md): Clones reuse the restore
+- [branches](branches.md): Branches as stored change sets, and keeping late rows at their publication
+- [revert](revert.md): Undoing one commit
 - [online-backup](online-backup.md): Online backups from the object ledger
 - [row-policies](row-policies.md): Restricting a tenant to its rows
 - [signed-store-requests](signed-store-requests.md): Clients without store credentials

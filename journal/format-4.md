@@ -40,7 +40,7 @@ Rules for an addition:
 | Constant columns, bounds of wide tables | Ingest and the rewrite's data path | Planned |
 | Encoding of a file; write nodes | Commit path | Planned |
 | Shard key of a table | Resident tables | Planned |
-| Row versions, for `REVERT` and branches | Transactions | Planned |
+| Branches and reverts | Transactions | Built without row versions: [branches](branches.md) |
 | Archives of views | Materialized views | Built in format 6: [view-archives](view-archives.md) |
 | Shared file indexes, for clones and restores | Format and cleanup | Built: [shared-file-indexes](shared-file-indexes.md) |
 | Type tree | Nested types | Planned |

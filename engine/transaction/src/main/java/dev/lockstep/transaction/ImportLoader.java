@@ -137,7 +137,7 @@ public final class ImportLoader {
 
   /** Refuses a file from which the table still has a row. */
   private void checkNotImported(BoundTable target, Set<String> keys) {
-    Table table = workspace.getSnapshot().getTable(target.name());
+    Table table = workspace.getUnobservedSnapshot().getTable(target.name());
     Map<Long, String> keysById = Maps.uniqueIndex(keys, ImportIds::computeId);
     List<FileEntry> entries =
         table.listEntries(

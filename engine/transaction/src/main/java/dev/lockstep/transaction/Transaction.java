@@ -254,7 +254,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Makes the commit depend on all rows that a query without a result may have read. */
   public void recordFailedQuery() {
-    workspace.getReads().widenReads(workspace.getSnapshot());
+    workspace.getReads().widenReads(workspace.getUnobservedSnapshot());
   }
 
   /**

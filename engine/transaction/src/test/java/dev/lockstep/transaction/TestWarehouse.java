@@ -178,7 +178,7 @@ public final class TestWarehouse implements AutoCloseable {
         ShiftedSchedulers.replaceScheduler(
             createMaintenanceContext(),
             ShiftedSchedulers.replaceWallClock(
-                InstantSource.offset(InstantSource.system(), Duration.ofHours(71)))),
+                InstantSource.offset(InstantSource.system(), Duration.ofHours(69)))),
         maxOutputBytes);
   }
 

@@ -34,10 +34,11 @@ record MajorPlanner(Table table, FileWeights weights, Predicate<FileEntry> isAva
   private static final long PURGE_BYTES_PER_SECOND = 32 << 10;
 
   /**
-   * A keyed row can wait twice, as a deleted row and as a replaced one. That leaves one of the
-   * promised 7 days for the hourly check, the rewrites and the expiry of older versions.
+   * A keyed row can wait twice, as a deleted row and as a replaced one. Of the promised 7 days,
+   * that leaves one for the base of a branch, and 4 hours for the hourly check, the rewrites and
+   * the expiry of older versions.
    */
-  static final Duration MAX_PURGE_DELAY = Duration.ofDays(3);
+  static final Duration MAX_PURGE_DELAY = Duration.ofHours(70);
 
   /** About the number of sealed files at which a delete has the longest delay. */
   private static final int MAX_FILES_PER_DELETE = 512;

@@ -66,7 +66,7 @@ final class BranchChecker {
     this.resolver = resolver;
     this.branch = branch;
     this.copyMode = copyMode;
-    this.latest = workspace.getSnapshot();
+    this.latest = workspace.getUnobservedSnapshot();
     this.contents = readContents(resolver, latest, branch);
   }
 

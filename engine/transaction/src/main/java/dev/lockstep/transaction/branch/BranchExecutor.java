@@ -60,7 +60,8 @@ public final class BranchExecutor {
           ErrorCode.INVALID_SQL,
           "a branch name has 1 to 128 ASCII letters, digits, '_', '.' and '-', and starts with neither of the last two");
     }
-    Branch existing = Branch.findBranch(workspace.getSnapshot(), create.name()).orElse(null);
+    Branch existing =
+        Branch.findBranch(workspace.getUnobservedSnapshot(), create.name()).orElse(null);
     if (existing != null && !existing.isExpired(workspace.getNow())) {
       if (create.ifNotExists()) {
         return;
@@ -75,7 +76,7 @@ public final class BranchExecutor {
 
   public void dropBranch(BranchStatement.DropBranch drop) {
     checkReadsAll(workspace.getRights().readPolicy(), "DROP BRANCH");
-    Snapshot snapshot = workspace.getSnapshot();
+    Snapshot snapshot = workspace.getUnobservedSnapshot();
     if (drop.ifExists()
         && Branch.findBranch(snapshot, drop.name())
             .filter(branch -> !branch.isExpired(workspace.getNow()))
@@ -100,7 +101,7 @@ public final class BranchExecutor {
       // The workspace opens its snapshot only afterwards, and then has little left to compare.
       checkUpdater.accept(publish.name());
     }
-    Snapshot snapshot = workspace.getSnapshot();
+    Snapshot snapshot = workspace.getUnobservedSnapshot();
     Branch branch = BranchResolver.getBranch(snapshot, publish.name(), workspace.getNow());
     BranchChecker checker =
         new BranchChecker(

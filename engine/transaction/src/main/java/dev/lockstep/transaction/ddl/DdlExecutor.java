@@ -333,7 +333,7 @@ public final class DdlExecutor {
         workspace
             .getEngine()
             .createViewSignature(workspace.getQueryContext(), name, sql, create.isTranslated());
-    ViewLimits.checkTotalLength(workspace.getSnapshot(), name, storedText, signature);
+    ViewLimits.checkTotalLength(workspace.getUnobservedSnapshot(), name, storedText, signature);
     String baseTable =
         create.isMaterialized()
             ? materializedViews.addRollup(name, sql, create.ttl(), replacedRollup)
@@ -389,12 +389,10 @@ public final class DdlExecutor {
   /** Checks the right first, so that an error does not reveal which names exist. */
   private Optional<Relation> findRelation(TableName name) {
     workspace.checkWritable(name);
-    workspace.getReads().recordDefinition(new Definition.RelationName(name));
     return workspace.getSnapshot().findRelation(name);
   }
 
   private Optional<Dataset> findDataset(String name) {
-    workspace.getReads().recordDefinition(new Definition.DatasetName(name));
     return workspace.getSnapshot().findDataset(name);
   }
 

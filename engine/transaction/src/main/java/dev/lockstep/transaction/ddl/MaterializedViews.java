@@ -4,7 +4,6 @@ import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.rollup.RollupDefinition;
 import dev.lockstep.format.change.Change;
-import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.root.Relation;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.Rollup;
@@ -130,7 +129,6 @@ record MaterializedViews(Workspace workspace, ViewArchives archives) {
 
   private boolean hasView(BoundTable table, Rollup rollup) {
     TableName name = getViewName(table, rollup);
-    workspace.getReads().recordDefinition(new Definition.RelationName(name));
     return workspace.getSnapshot().findRelation(name).orElse(null) instanceof Relation.View view
         && view.isMaterialized()
         && new TableName(name.dataset(), view.baseTable()).equals(table.name());

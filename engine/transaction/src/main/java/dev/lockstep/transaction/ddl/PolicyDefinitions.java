@@ -95,7 +95,8 @@ record PolicyDefinitions(Workspace workspace) {
     if (policies.isEmpty()) {
       return;
     }
-    Optional<Successor> successor = Successor.findSuccessor(workspace.getSnapshot(), source);
+    Optional<Successor> successor =
+        Successor.findSuccessor(workspace.getUnobservedSnapshot(), source);
     boolean replacesSource =
         source.getName().equals(name)
             || (replaced != null
@@ -181,7 +182,7 @@ record PolicyDefinitions(Workspace workspace) {
     if (table != null) {
       return condition.appliesTo(table.schema());
     }
-    Snapshot snapshot = workspace.getSnapshot().withObserver(_ -> {});
+    Snapshot snapshot = workspace.getUnobservedSnapshot();
     List<Table> tables = snapshot.listTables(snapshot.findDataset(dataset).orElseThrow());
     return tables.isEmpty()
         || tables.stream().anyMatch(candidate -> condition.appliesTo(candidate.getSchema()));

@@ -71,13 +71,13 @@ final class UnsignedViews {
 
   /** Returns a context for binding views that the writer need not have the right to read. */
   static QueryContext createBindingContext(Workspace workspace) {
-    return QueryContext.builder(workspace.getSnapshot(), AccessPolicy.ALLOW_ALL)
+    return QueryContext.builder(workspace.getUnobservedSnapshot(), AccessPolicy.ALLOW_ALL)
         .setCancellation(workspace.getCancellation())
         .build();
   }
 
   private Multimap<TableName, TableName> searchViews() {
-    Map<TableName, Relation.View> all = workspace.getSnapshot().searchViews(List.of());
+    Map<TableName, Relation.View> all = workspace.getUnobservedSnapshot().searchViews(List.of());
     Multimap<TableName, TableName> views = LinkedHashMultimap.create();
     if (all.values().stream().anyMatch(view -> view.signature() == null)) {
       all.forEach((name, view) -> addSources(views, name, Lexer.tokenize(view.sql())));

@@ -6,7 +6,6 @@ import dev.lockstep.common.LockstepException;
 import dev.lockstep.executor.rollup.ArchiveDefinition;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.root.Definition;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.Rollup;
 import dev.lockstep.format.schema.TableName;
@@ -47,7 +46,6 @@ record ViewArchives(Workspace workspace, LongSupplier tableIds) {
   /** Creates an empty archive. Call it before the table has {@code rollup}. */
   void createArchive(String dataset, Rollup rollup, TableSchema schema) {
     TableName name = rollup.getArchiveName(dataset);
-    workspace.getReads().recordDefinition(new Definition.RelationName(name));
     if (workspace.getSnapshot().findRelation(name).isPresent()) {
       throw createError(
           "a table or view named %s already exists, and the view's archive needs that name"

@@ -94,7 +94,8 @@ public final class TableRestorer {
     List<Table> sources = sourceLister.apply(snapshot);
     if (statement.selector() == null) {
       // Uncommitted entries have no sequence yet that a clone could copy.
-      if (!Lists.transform(sourceLister.apply(workspace.getSnapshot()), Table::getManifestRef)
+      if (!Lists.transform(
+              sourceLister.apply(workspace.getUnobservedSnapshot()), Table::getManifestRef)
           .equals(Lists.transform(sources, Table::getManifestRef))) {
         throw new LockstepException(
             ErrorCode.INVALID_SQL,

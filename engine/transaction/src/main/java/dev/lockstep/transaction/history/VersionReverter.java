@@ -47,7 +47,7 @@ public final class VersionReverter {
       throw new LockstepException(
           ErrorCode.INVALID_REQUEST, "REVERT VERSION must be the first write of its commit");
     }
-    Snapshot latest = workspace.getSnapshot();
+    Snapshot latest = workspace.getUnobservedSnapshot();
     if (version > latest.getVersion()) {
       throw new LockstepException(
           ErrorCode.VERSION_NOT_FOUND,

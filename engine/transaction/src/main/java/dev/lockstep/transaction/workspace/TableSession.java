@@ -67,7 +67,7 @@ public final class TableSession implements AutoCloseable {
     this.workspace = workspace;
     this.session = session;
     this.table = table;
-    this.storedTable = workspace.getSnapshot().getTable(table.name());
+    this.storedTable = workspace.getUnobservedSnapshot().getTable(table.name());
   }
 
   /** Returns the engine's session, for trusted SQL whose caller records what it reads. */

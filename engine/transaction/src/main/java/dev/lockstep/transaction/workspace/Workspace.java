@@ -195,8 +195,17 @@ public final class Workspace {
     return numericBase.orElseGet(() -> baseSnapshot.get().getVersion());
   }
 
-  /** Returns the base snapshot with the changes so far. */
+  /**
+   * Returns the base snapshot with the changes so far. Its lookups of definitions count as reads.
+   */
   public Snapshot getSnapshot() {
+    return getUnobservedSnapshot().withObserver(reads::recordDefinition);
+  }
+
+  /**
+   * Like {@link #getSnapshot}, for a caller that records a narrower read, or that depends on none.
+   */
+  public Snapshot getUnobservedSnapshot() {
     return overlay.getSnapshot(changes);
   }
 
@@ -213,7 +222,7 @@ public final class Workspace {
     }
     Map<FileLocation, byte[]> packedFiles = stager == null ? Map.of() : stager.getPackedFiles();
     return statementSettings.apply(
-        QueryContext.builder(getSnapshot().withObserver(observer), rights.readPolicy())
+        QueryContext.builder(getUnobservedSnapshot().withObserver(observer), rights.readPolicy())
             .setNow(now)
             .setCancellation(cancellation)
             .setLocalFiles(
@@ -251,7 +260,7 @@ public final class Workspace {
 
   public void checkNoArchive(TableName name) {
     // Other names need no snapshot.
-    if (Rollup.findArchivedView(name).isPresent() && getSnapshot().isArchive(name)) {
+    if (Rollup.findArchivedView(name).isPresent() && getUnobservedSnapshot().isArchive(name)) {
       throw new LockstepException(
           ErrorCode.INVALID_SQL,
           "%s is the archive of a materialized view, which only changes of the view's table reach"
@@ -277,7 +286,7 @@ public final class Workspace {
     BoundTable table = resolvedTables.get(name);
     if (table == null) {
       // Row writes change no name or schema, so most commits never need the overlay.
-      Snapshot snapshot = changesNoDefinition() ? baseSnapshot.get() : getSnapshot();
+      Snapshot snapshot = changesNoDefinition() ? baseSnapshot.get() : getUnobservedSnapshot();
       Table found = snapshot.findTable(name).orElseThrow(() -> createNotFoundError(snapshot, name));
       table = BoundTable.of(found);
       resolvedTables.put(name, table);
@@ -335,7 +344,7 @@ public final class Workspace {
   public void movePosition(Change.MovePosition move) {
     rights.checkWritable(move.dataset());
     // With assumed tables, the sequencer's refusal leads to an execution without them.
-    if (!hasAssumedTables && getSnapshot().findDataset(move.dataset()).isEmpty()) {
+    if (!hasAssumedTables && getUnobservedSnapshot().findDataset(move.dataset()).isEmpty()) {
       throw new LockstepException(
           ErrorCode.TABLE_NOT_FOUND, "dataset '%s' does not exist".formatted(move.dataset()));
     }
@@ -482,7 +491,7 @@ public final class Workspace {
   public void rollBackChanges(int changeCount) {
     List<Change> undoneChanges = List.copyOf(changes.subList(changeCount, changes.size()));
     discardChanges(changeCount);
-    reads.recordUndoneChanges(undoneChanges, hasUnrecordedReads, getSnapshot());
+    reads.recordUndoneChanges(undoneChanges, hasUnrecordedReads, getUnobservedSnapshot());
     hasUnrecordedReads = false;
   }
 
