@@ -129,6 +129,33 @@ class CommitFollowerTest extends ScanTestBase {
     }
   }
 
+  @Test
+  void leavesSmallCommitsOfARarelyScannedTableToItsNextScan() {
+    AtomicLong nanos = new AtomicLong();
+    try (ScanService rareScanner =
+        new ScanService(
+            store,
+            directory.resolve("rare"),
+            LARGE_CACHE_BYTES,
+            LARGE_CACHE_BYTES,
+            ResidentLimits.NONE,
+            nanos::get)) {
+      scanner = rareScanner;
+      assertThat(scanRows(Filter.all(), 2)).hasSize(60_000);
+      nanos.set(Duration.ofSeconds(3).toNanos());
+      for (long id = 70_000; id < 70_005; id++) {
+        commitPushedRow(id);
+        followCommits();
+      }
+      assertThat(scanner.getTotals().get(Counter.BATCH_READS)).isOne();
+
+      assertThat(scanRows(Filter.all(), 2)).hasSize(60_005);
+      commitPushedRow(70_005);
+      followCommits();
+      assertThat(scanner.getTotals().get(Counter.BATCH_READS)).isEqualTo(6);
+    }
+  }
+
   private void commitPushedRow(long id) {
     history.writeEntries(history.stageRows(createRows(id, 1), 1));
     history.smallFiles.forEach(scanner::offerFile);

@@ -48,7 +48,7 @@ final class EntrySetEditor {
   private static final int MAX_RECENT_ENTRIES = 16;
 
   /** Larger entries hold long predicates, which a reader must be able to skip by a summary. */
-  private static final int MAX_GROUPED_ENTRY_BYTES = 4 << 10;
+  static final int MAX_GROUPED_ENTRY_BYTES = 4 << 10;
 
   private final NodeWriter writer;
   private @Nullable NodeRef storedIndex;

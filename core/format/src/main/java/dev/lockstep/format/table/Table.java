@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table at one version. Methods read metadata on demand and may block. Thread-safe. */
 public final class Table {
@@ -29,6 +30,9 @@ public final class Table {
   private final TableManifest manifest;
   private final long maxSequence;
 
+  /** Null unless this is a result of {@link #loadUnindexedEntries}. */
+  private final @Nullable List<FileEntry> unindexedEntries;
+
   /** Reads the manifest at {@code manifestRef}. */
   public Table(NodeReader reader, TableName name, NodeRef manifestRef) {
     this.reader = reader;
@@ -36,9 +40,15 @@ public final class Table {
     this.manifestRef = manifestRef;
     this.manifest = reader.read(manifestRef, TableManifest.CODEC);
     this.maxSequence = Long.MAX_VALUE;
+    this.unindexedEntries = null;
   }
 
   private Table(Table original, long maxSequence) {
+    this(original, maxSequence, original.unindexedEntries);
+  }
+
+  private Table(Table original, long maxSequence, @Nullable List<FileEntry> unindexedEntries) {
+    this.unindexedEntries = unindexedEntries;
     this.reader = original.reader;
     this.name = original.name;
     this.manifestRef = original.manifestRef;
@@ -53,6 +63,18 @@ public final class Table {
    */
   public Table truncateAfter(long sequence) {
     return new Table(this, Math.min(maxSequence, sequence));
+  }
+
+  /**
+   * Returns this table with its entries outside the file index in memory, for a caller that lists
+   * them repeatedly. Returns it unchanged if they have long predicates, which it must not pin.
+   */
+  public Table loadUnindexedEntries() {
+    prefetch();
+    return Iterables.all(
+            manifest.recentEntries(), ref -> ref.length() <= EntrySetEditor.MAX_GROUPED_ENTRY_BYTES)
+        ? new Table(this, maxSequence, readUnindexedEntries())
+        : this;
   }
 
   /** Returns the limit of {@link #truncateAfter}, or {@link Long#MAX_VALUE}. */
@@ -151,7 +173,9 @@ public final class Table {
    * Fetches the schema, the groups, the recent entries and the index root in one concurrent round.
    */
   public void prefetch() {
-    reader.readNodes(manifest.getChildren());
+    if (unindexedEntries == null) {
+      reader.readNodes(manifest.getChildren());
+    }
   }
 
   /**
@@ -327,6 +351,9 @@ public final class Table {
 
   /** Returns the entries outside the file index, which are few. */
   public List<FileEntry> readUnindexedEntries() {
+    if (unindexedEntries != null) {
+      return unindexedEntries;
+    }
     List<NodeRef> refs = new ArrayList<>(reader.listChildren(manifest.groups()));
     refs.addAll(manifest.recentEntries());
     return readEntries(refs);

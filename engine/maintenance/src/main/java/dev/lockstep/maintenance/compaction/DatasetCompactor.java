@@ -168,7 +168,8 @@ public final class DatasetCompactor {
     boolean isIdle = true;
     Set<Long> unfinishedTableIds = new HashSet<>();
     Map<Long, Long> removedBacklogs = new HashMap<>();
-    for (PredicateGroup group : PredicateGroup.partitionTables(tables)) {
+    for (PredicateGroup group :
+        PredicateGroup.partitionTables(Lists.transform(tables, DatasetCompactor::loadEntries))) {
       Supplier<RoundResult> round = () -> compactGroup(snapshot, group.tables(), agedVersion);
       RoundResult result =
           group.heapBytes() == 0
@@ -179,6 +180,16 @@ public final class DatasetCompactor {
       removedBacklogs.putAll(result.removedBacklogs());
     }
     return new RoundResult(isIdle, unfinishedTableIds, removedBacklogs);
+  }
+
+  /** The planners and the merge of a minor round list a table's entries eight times. */
+  private static Table loadEntries(Table table) {
+    try {
+      return table.loadUnindexedEntries();
+    } catch (RuntimeException e) {
+      // The planner reports the failure, for this table alone.
+      return table;
+    }
   }
 
   private RoundResult compactGroup(Snapshot snapshot, List<Table> tables, long agedVersion) {

@@ -43,9 +43,6 @@ final class CommitFollower {
   /** A table with more new rows is prepared on its own thread, so that it delays no other. */
   private static final long MAX_INLINE_ROWS = 20_000;
 
-  /** The fixed cost of preparing a table, as the number of rows that cost as much. */
-  private static final long MIN_ROWS_PER_UPDATE = 5_000;
-
   /** Statements that started before a compaction still read its inputs. */
   private static final Executor DELAYED_EVICTION =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Futures.VIRTUAL_THREADS);
@@ -187,7 +184,12 @@ final class CommitFollower {
         }
         rowCount += entry.getRowCount();
       }
-      update.watch().recordPreparedRows(Math.max(rowCount, MIN_ROWS_PER_UPDATE));
+      update.watch().recordPreparedRows(rowCount);
+      if (ranges.isEmpty()
+          && !update.newEntries().isEmpty()
+          && Iterables.all(update.newEntries(), CommitFollower::isSmallCommit)) {
+        update.watch().deferCommits();
+      }
       if (ranges.isEmpty() && rowCount <= MAX_INLINE_ROWS) {
         applyUpdate(context, update, List.of());
       } else {
@@ -209,6 +211,13 @@ final class CommitFollower {
             followTables(snapshot, List.of(update.name()));
           });
     }
+  }
+
+  private static boolean isSmallCommit(ScanEntry entry) {
+    return entry.getEntry().isBacklog()
+        && (entry.hasFile()
+            ? entry.getFile().isBatch()
+            : !entry.getEntry().content().findPredicate().orElseThrow().isLarge());
   }
 
   /** After a failure, the next scan does the work itself. */

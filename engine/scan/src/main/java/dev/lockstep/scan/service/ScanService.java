@@ -359,6 +359,11 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
         : null;
   }
 
+  private boolean preparesCommits(TableName name) {
+    TableWatch watch = findPreparedWatch(name);
+    return watch != null && !watch.defersCommits();
+  }
+
   /** Fetches the first packed files of several scans, with one request for those of one pack. */
   public void loadPackedFiles(ScanContext context, List<ScanRequest> requests) {
     Set<FileRange> ranges = new LinkedHashSet<>();
@@ -416,8 +421,7 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
       return;
     }
     residentTables.followTables(snapshot, tables);
-    Multimaps.index(
-            Iterables.filter(tables, name -> findPreparedWatch(name) != null), TableName::dataset)
+    Multimaps.index(Iterables.filter(tables, this::preparesCommits), TableName::dataset)
         .asMap()
         .forEach(
             (dataset, names) ->

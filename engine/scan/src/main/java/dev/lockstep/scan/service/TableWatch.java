@@ -38,6 +38,7 @@ final class TableWatch {
   /** A dashboard that refreshes this often finds its table prepared at any data rate. */
   private static final Duration MIN_PREPARED_PERIOD = Duration.ofSeconds(10);
 
+  private static final Duration MIN_DEFERRAL_DELAY = Duration.ofSeconds(2);
   private static final Duration NEW_FILE_READ_PERIOD = Duration.ofSeconds(15);
 
   /**
@@ -72,6 +73,7 @@ final class TableWatch {
   private volatile long lastNewFileReadNanos;
   private final AtomicInteger sampleCount = new AtomicInteger(2);
   private volatile double selectivity = 0.5;
+  private volatile boolean defersCommits;
   private volatile TableView latest;
   private volatile Prepared prepared;
 
@@ -116,6 +118,7 @@ final class TableWatch {
     long now = clock.getNanos();
     lastUseNanos = now;
     unusedRowCount.set(0);
+    defersCommits = false;
     int columnCount = columnUses.size();
     request.columns().forEach(column -> getUse(column.id()).lastUseNanos = now);
     recordFilter(request.filter(), now);
@@ -137,6 +140,19 @@ final class TableWatch {
   /** Counts the rows of new files that are prepared for the next scan. */
   void recordPreparedRows(long rowCount) {
     unusedRowCount.addAndGet(rowCount);
+  }
+
+  /**
+   * Leaves further commits to the next scan, unless the last one is recent. A round of preparation
+   * costs several times as much as the batches that it decodes, and most tables have many commits
+   * between two scans.
+   */
+  void deferCommits() {
+    defersCommits = clock.hasElapsed(lastUseNanos, MIN_DEFERRAL_DELAY);
+  }
+
+  boolean defersCommits() {
+    return defersCommits;
   }
 
   /** Returns false once the rows since the last scan have cost more than a cold scan would. */
