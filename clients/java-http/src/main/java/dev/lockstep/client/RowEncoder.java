@@ -1,4 +1,8 @@
 package dev.lockstep.client;
+import com.google.common.collect.Iterables;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 
 import static java.util.Objects.requireNonNull;
 
@@ -76,7 +80,7 @@ final class RowEncoder {
   private final Map<String, List<TableDescription.Column>> columnsByTable = new HashMap<>();
   private final String key;
   private final @Nullable String branch;
-  private final List<Map.Entry<String, JsonNode>> fieldsToWiden = new ArrayList<>();
+  private final List<Runnable> floatWideners = new ArrayList<>();
   private @Nullable String typeError;
 
   RowEncoder(LockstepHttpClient client, String key, @Nullable String branch) {
@@ -92,6 +96,9 @@ final class RowEncoder {
     operation.set("rows", encoded);
     for (JsonNode row : encoded) {
       for (Map.Entry<String, JsonNode> field : row.properties()) {
+        if (!followsSql && applyNestedType(table, field)) {
+          continue;
+        }
         encodeField(field);
         if (!followsSql) {
           applyColumnType(table, field);
@@ -176,7 +183,7 @@ final class RowEncoder {
       // The first call may have seen other types. Without operations the request can only replay.
       body.putArray("operations");
     }
-    fieldsToWiden.forEach(RowEncoder::widenFloat);
+    floatWideners.forEach(Runnable::run);
     return body;
   }
 
@@ -194,6 +201,37 @@ final class RowEncoder {
     }
   }
 
+  /** Returns false unless {@code field} has a nested column, and values that depend on its type. */
+  private boolean applyNestedType(String table, Map.Entry<String, JsonNode> field) {
+    if (!field.getValue().isContainerNode() || !dependsOnType(field.getValue())) {
+      return false;
+    }
+    Optional<String> type = findType(table, field.getKey()).filter(NestedTypes::isNested);
+    type.ifPresent(found -> applyElementType(field.getKey(), found, field.getValue(), field::setValue));
+    return type.isPresent();
+  }
+
+  private static boolean dependsOnType(JsonNode value) {
+    return value.isBinary() || value.isFloat() || isNonFinite(value) || Iterables.any(value, RowEncoder::dependsOnType);
+  }
+
+  private void applyElementType(String path, String type, JsonNode value, Consumer<JsonNode> setter) {
+    for (Map.Entry<String, JsonNode> field : value.properties()) {
+      NestedTypes.findChildType(type, field.getKey()).ifPresent(child -> applyElementType(path + "." + field.getKey(), child, field.getValue(), field::setValue));
+    }
+    if (value instanceof ArrayNode array && type.endsWith("[]")) {
+      String elementType = NestedTypes.findChildType(type, "").orElseThrow();
+      IntStream.range(0, array.size()).forEach(index -> applyElementType(path, elementType, array.required(index), element -> array.set(index, element)));
+    } else if (type.equals("JSON")) {
+      checkFiniteElements(path, value);
+    }
+    if (typeError == null && (value.isBinary() ? !type.equals("BLOB") : isNonFinite(value) && !List.of("FLOAT", "DOUBLE").contains(type))) {
+      typeError = "'%s' has type=%s, which cannot take %s".formatted(path, type, value.isBinary() ? "bytes" : value.asText());
+    } else if (value.isFloat() && type.equals("DOUBLE")) {
+      floatWideners.add(() -> setter.accept(DoubleNode.valueOf(value.doubleValue())));
+    }
+  }
+
   private void applyColumnType(String table, Map.Entry<String, JsonNode> field) {
     String column = field.getKey();
     JsonNode value = field.getValue();
@@ -202,7 +240,7 @@ final class RowEncoder {
     } else if (isNonFinite(value)) {
       checkType(table, column, value.asText(), List.of("FLOAT", "DOUBLE"));
     } else if (value.isFloat() && needsWidening(table, column, value.floatValue())) {
-      fieldsToWiden.add(field);
+      floatWideners.add(() -> widenFloat(field));
       if (typeError == null
           && Math.abs(value.floatValue()) >= MAX_EXACT_FLOAT
           && findType(table, column).filter(type -> type.startsWith("DECIMAL")).isPresent()) {

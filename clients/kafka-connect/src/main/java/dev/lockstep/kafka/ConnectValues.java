@@ -1,4 +1,5 @@
 package dev.lockstep.kafka;
+import dev.lockstep.client.NestedTypes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -92,6 +93,10 @@ final class ConnectValues {
       JsonGenerator output)
       throws IOException {
     output.writeFieldName(column.name());
+    writeTypedValue(column, schema, connectValue, output);
+  }
+
+  private static void writeTypedValue(TargetTable.Column column, @Nullable Schema schema, @Nullable Object connectValue, JsonGenerator output) throws IOException {
     if (connectValue == null) {
       output.writeNull();
       return;
@@ -103,6 +108,8 @@ final class ConnectValues {
       // JSON has only text for it, which the column would store or parse.
       throw new DataException(
           "column '%s': %s is not a valid %s".formatted(column.name(), value, type));
+    } else if (NestedTypes.isNested(type)) {
+      writeValue(column, schema, value, output);
     } else if (type.equals("JSON") && value instanceof JsonText json) {
       output.writeString(json.text());
     } else if (type.equals("JSON") && !getLogicalName(schema).equals(DEBEZIUM_JSON)) {
@@ -197,7 +204,7 @@ final class ConnectValues {
     } else if (value instanceof Collection<?> elements) {
       output.writeStartArray();
       for (Object element : elements) {
-        writeValue(column, schema == null ? null : schema.valueSchema(), element, output);
+        writeChild(column, "element", schema == null ? null : schema.valueSchema(), element, output);
       }
       output.writeEndArray();
     } else if (value instanceof Map<?, ?> map
@@ -208,9 +215,19 @@ final class ConnectValues {
       output.writeStartObject();
       for (RecordField field : RecordField.listFields(schema, value)) {
         output.writeFieldName(field.name());
-        writeValue(column, field.schema(), field.value(), output);
+        writeChild(column, field.name(), field.schema(), field.value(), output);
       }
       output.writeEndObject();
+    }
+  }
+
+  /** Writes a part of a value. In a nested column, it gets the checks of a column of its type. */
+  private static void writeChild(TargetTable.Column parent, String name, @Nullable Schema schema, @Nullable Object value, JsonGenerator output) throws IOException {
+    String type = NestedTypes.findChildType(parent.type(), name).orElse(null);
+    if (type == null) {
+      writeValue(new TargetTable.Column(parent.name(), "JSON", -1), schema, value, output);
+    } else {
+      writeTypedValue(new TargetTable.Column(parent.name() + "." + name, type, -1), schema, value, output);
     }
   }
 
@@ -222,7 +239,7 @@ final class ConnectValues {
     for (var entry : map.entrySet()) {
       output.writeStartArray();
       writeValue(column, schema.keySchema(), entry.getKey(), output);
-      writeValue(column, schema.valueSchema(), entry.getValue(), output);
+      writeChild(column, "value", schema.valueSchema(), entry.getValue(), output);
       output.writeEndArray();
     }
     output.writeEndArray();

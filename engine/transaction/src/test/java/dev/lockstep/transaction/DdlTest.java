@@ -54,11 +54,11 @@ class DdlTest extends WarehouseTestBase {
           CREATE TABLE fleet.t (a INT, PRIMARY KEY (b))             | no column 'b'
           CREATE TABLE fleet.t (a INT, A INT)                       | 'A' already exists
           CREATE TABLE fleet.t (a INTERVAL)                         | column types
-          CREATE TABLE fleet.t (a INT[])                            | JSON
+          CREATE TABLE fleet.t (a INT[3])                           | fixed length
           CREATE TABLE fleet.t (a DECIMAL(39, 0))                   | DECIMAL(39,0)
           CREATE TABLE fleet.t (a TIMESTAMP(9))                     | [9]
           CREATE TABLE fleet.t (a INT) PARTITION BY (a)             | CLUSTER BY
-          CREATE TABLE fleet.t AS SELECT [1] AS a                   | cast it
+          CREATE TABLE fleet.t AS SELECT [INTERVAL 1 DAY] AS a      | cast it
           CREATE TABLE fleet.EVENTS (a INT)                         | already exists
           CREATE TEMP TABLE t (a INT)                               | not supported
           CREATE INDEX i ON fleet.events (id)                       | not supported

@@ -17,6 +17,9 @@ public final class HistoryGenerator {
   /** This seed, and every 16th after it, ends with {@link TelemetrySteps}. */
   private static final int TELEMETRY_SEED = 12;
 
+  /** One seed of this many ends with {@link NestedSteps}. */
+  private static final int NESTED_PERIOD = 4;
+
   private static final int GROWTH_ROW_COUNT = 800_000;
   private static final int PHASE_COUNT = 2;
   private static final int CHANGES_PER_PHASE = 14;
@@ -66,6 +69,9 @@ public final class HistoryGenerator {
       generator.steps.addAll(
           new TelemetrySteps(generator.choices, generator.schema, generator.features)
               .generateSteps());
+    }
+    if (seed % NESTED_PERIOD == 1) {
+      generator.steps.addAll(new NestedSteps(generator.choices).generateSteps());
     }
     return List.copyOf(generator.steps);
   }
