@@ -1,10 +1,11 @@
 package dev.lockstep.client;
-import com.google.common.base.Ascii;
-import java.util.Optional;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,7 +14,8 @@ public final class NestedTypes {
   /** A quoted name, a parenthesis or a comma. */
   private static final Pattern DELIMITER = Pattern.compile("\"(?:[^\"]|\"\")*+\"|[(),]");
 
-  private static final Pattern FIELD = Pattern.compile("(?s)(?:\"((?:[^\"]|\"\")*+)\"|(\\w+)) (.*)");
+  private static final Pattern FIELD =
+      Pattern.compile("(?s)(?:\"((?:[^\"]|\"\")*+)\"|(\\w+)) (.*)");
 
   private NestedTypes() {}
 
@@ -21,7 +23,10 @@ public final class NestedTypes {
     return type.endsWith("[]") || type.startsWith("STRUCT(") || type.startsWith("MAP(");
   }
 
-  /** Returns the type of a list's elements, of a map's values, or of the struct's field {@code name}. */
+  /**
+   * Returns the type of a list's elements, of a map's values, or of the struct's field {@code
+   * name}.
+   */
   public static Optional<String> findChildType(String type, String name) {
     if (type.endsWith("[]")) {
       return Optional.of(type.substring(0, type.length() - "[]".length()));
@@ -33,7 +38,8 @@ public final class NestedTypes {
       Matcher field = FIELD.matcher(argument);
       if (field.matches()) {
         String quoted = field.group(1);
-        if (Ascii.equalsIgnoreCase(name, quoted == null ? requireNonNull(field.group(2)) : quoted.replace("\"\"", "\""))) {
+        if (Ascii.equalsIgnoreCase(
+            name, quoted == null ? requireNonNull(field.group(2)) : quoted.replace("\"\"", "\""))) {
           return Optional.ofNullable(field.group(3));
         }
       }
@@ -46,12 +52,12 @@ public final class NestedTypes {
     int start = type.indexOf('(') + 1;
     int depth = 0;
     for (Matcher delimiter = DELIMITER.matcher(type); delimiter.find(); ) {
-      String text = delimiter.group();
-      if (depth == 1 && (text.equals(",") || text.equals(")"))) {
+      char symbol = type.charAt(delimiter.start());
+      if (depth == 1 && (symbol == ',' || symbol == ')')) {
         arguments.add(type.substring(start, delimiter.start()).strip());
         start = delimiter.end();
       }
-      depth += text.equals("(") ? 1 : text.equals(")") ? -1 : 0;
+      depth += symbol == '(' ? 1 : symbol == ')' ? -1 : 0;
     }
     return arguments;
   }

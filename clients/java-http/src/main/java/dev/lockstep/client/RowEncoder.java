@@ -1,8 +1,4 @@
 package dev.lockstep.client;
-import com.google.common.collect.Iterables;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,10 +11,12 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.common.LockstepException;
@@ -39,8 +37,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,26 +207,47 @@ final class RowEncoder {
       return false;
     }
     Optional<String> type = findType(table, field.getKey()).filter(NestedTypes::isNested);
-    type.ifPresent(found -> applyElementType(field.getKey(), found, field.getValue(), field::setValue));
+    type.ifPresent(
+        found -> applyElementType(field.getKey(), found, field.getValue(), field::setValue));
     return type.isPresent();
   }
 
   private static boolean dependsOnType(JsonNode value) {
-    return value.isBinary() || value.isFloat() || isNonFinite(value) || Iterables.any(value, RowEncoder::dependsOnType);
+    return value.isBinary()
+        || value.isFloat()
+        || isNonFinite(value)
+        || Iterables.any(value, RowEncoder::dependsOnType);
   }
 
-  private void applyElementType(String path, String type, JsonNode value, Consumer<JsonNode> setter) {
+  private void applyElementType(
+      String path, String type, JsonNode value, Consumer<JsonNode> setter) {
     for (Map.Entry<String, JsonNode> field : value.properties()) {
-      NestedTypes.findChildType(type, field.getKey()).ifPresent(child -> applyElementType(path + "." + field.getKey(), child, field.getValue(), field::setValue));
+      NestedTypes.findChildType(type, field.getKey())
+          .ifPresent(
+              child ->
+                  applyElementType(
+                      path + "." + field.getKey(), child, field.getValue(), field::setValue));
     }
     if (value instanceof ArrayNode array && type.endsWith("[]")) {
       String elementType = NestedTypes.findChildType(type, "").orElseThrow();
-      IntStream.range(0, array.size()).forEach(index -> applyElementType(path, elementType, array.required(index), element -> array.set(index, element)));
+      IntStream.range(0, array.size())
+          .forEach(
+              index ->
+                  applyElementType(
+                      path,
+                      elementType,
+                      array.required(index),
+                      element -> array.set(index, element)));
     } else if (type.equals("JSON")) {
       checkFiniteElements(path, value);
     }
-    if (typeError == null && (value.isBinary() ? !type.equals("BLOB") : isNonFinite(value) && !List.of("FLOAT", "DOUBLE").contains(type))) {
-      typeError = "'%s' has type=%s, which cannot take %s".formatted(path, type, value.isBinary() ? "bytes" : value.asText());
+    if (typeError == null
+        && (value.isBinary()
+            ? !type.equals("BLOB")
+            : isNonFinite(value) && !List.of("FLOAT", "DOUBLE").contains(type))) {
+      typeError =
+          "'%s' has type=%s, which cannot take %s"
+              .formatted(path, type, value.isBinary() ? "bytes" : value.asText());
     } else if (value.isFloat() && type.equals("DOUBLE")) {
       floatWideners.add(() -> setter.accept(DoubleNode.valueOf(value.doubleValue())));
     }

@@ -1,9 +1,9 @@
 package dev.lockstep.kafka;
-import dev.lockstep.client.NestedTypes;
 
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lockstep.client.NestedTypes;
 import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -96,7 +96,12 @@ final class ConnectValues {
     writeTypedValue(column, schema, connectValue, output);
   }
 
-  private static void writeTypedValue(TargetTable.Column column, @Nullable Schema schema, @Nullable Object connectValue, JsonGenerator output) throws IOException {
+  private static void writeTypedValue(
+      TargetTable.Column column,
+      @Nullable Schema schema,
+      @Nullable Object connectValue,
+      JsonGenerator output)
+      throws IOException {
     if (connectValue == null) {
       output.writeNull();
       return;
@@ -204,7 +209,8 @@ final class ConnectValues {
     } else if (value instanceof Collection<?> elements) {
       output.writeStartArray();
       for (Object element : elements) {
-        writeChild(column, "element", schema == null ? null : schema.valueSchema(), element, output);
+        writeChild(
+            column, "element", schema == null ? null : schema.valueSchema(), element, output);
       }
       output.writeEndArray();
     } else if (value instanceof Map<?, ?> map
@@ -222,12 +228,19 @@ final class ConnectValues {
   }
 
   /** Writes a part of a value. In a nested column, it gets the checks of a column of its type. */
-  private static void writeChild(TargetTable.Column parent, String name, @Nullable Schema schema, @Nullable Object value, JsonGenerator output) throws IOException {
+  private static void writeChild(
+      TargetTable.Column parent,
+      String name,
+      @Nullable Schema schema,
+      @Nullable Object value,
+      JsonGenerator output)
+      throws IOException {
     String type = NestedTypes.findChildType(parent.type(), name).orElse(null);
     if (type == null) {
       writeValue(new TargetTable.Column(parent.name(), "JSON", -1), schema, value, output);
     } else {
-      writeTypedValue(new TargetTable.Column(parent.name() + "." + name, type, -1), schema, value, output);
+      writeTypedValue(
+          new TargetTable.Column(parent.name() + "." + name, type, -1), schema, value, output);
     }
   }
 

@@ -70,6 +70,42 @@ class RecordMappingTest extends SinkTestBase {
   }
 
   @Test
+  void loadsNestedColumns() throws Exception {
+    dataset =
+        cluster.createDataset(
+            "events (id INT, gps STRUCT(lat DOUBLE, \"order\" VARCHAR), counts MAP(INT, BLOB[]))");
+    Schema gps = SchemaBuilder.struct().field("lat", Schema.FLOAT32_SCHEMA).build();
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("id", Schema.INT32_SCHEMA)
+            .field("gps", gps)
+            .field(
+                "counts",
+                SchemaBuilder.map(Schema.INT32_SCHEMA, SchemaBuilder.array(Schema.BYTES_SCHEMA)))
+            .build();
+    topics.addRecord(
+        "events",
+        null,
+        new Struct(schema)
+            .put("id", 1)
+            .put("gps", new Struct(gps).put("lat", 0.1f))
+            .put("counts", Map.of(7, List.of(new byte[] {'a'}))));
+    topics.addRecord("events", null, "{'id': 2, 'gps': {'lat': 2}, 'counts': {'7': ['Yg==']}}");
+    topics.addRecord("events", null, Map.of("id", 3, "gps", Map.of("lat", Double.NaN)));
+    topics.addRecord("events", null, Map.of("id", 4, "gps", Map.of("order", Double.NaN)));
+    topics.addRecord("events", null, "{'id': 5, 'gps': {'lat': 'north'}}");
+    FakeWorker worker = startWorker(DEAD_LETTER_QUEUE);
+
+    worker.loadAllRecords();
+
+    assertThat(worker.deadLetters).containsOnlyKeys(3L, 4L);
+    assertThat(
+            dataset.queryColumn(
+                "SELECT concat(gps.lat, counts[7][1]::VARCHAR) FROM ds.events ORDER BY id"))
+        .containsExactly("0.10000000149011612a", "2.0b", "nan");
+  }
+
+  @Test
   void changesNoNumberOrTimeOfASchema() throws Exception {
     dataset = cluster.createDataset("events (number DOUBLE, text VARCHAR)");
     topics.addRecord("events", null, Map.of("number", new BigDecimal("9007199254740993")));

@@ -85,6 +85,43 @@ class HttpOnlyClientTest extends JavaClientTestBase {
   }
 
   @Test
+  void writesNestedColumnsFromBothClients() {
+    String table =
+        createTable("a STRUCT(b DOUBLE[], c MAP(VARCHAR, BLOB), d SMALLINT[], e JSON[])");
+    List<Map<String, ?>> rows =
+        List.of(
+            Map.of(
+                "a",
+                Map.of(
+                    "b",
+                    List.of(0.1f, Double.NaN),
+                    "c",
+                    Map.of("k", new byte[] {'x'}),
+                    "d",
+                    List.of(3),
+                    "e",
+                    List.of(List.of(1)))));
+
+    http.commitChanges(table, new Changes().appendRows(table, rows));
+    client.runTransaction(
+        table + "-staged", transaction -> transaction.append(table, MemoryRows.of(rows)));
+
+    assertThat(
+            http.query(Query.of("SELECT a::VARCHAR, count(*) FROM " + table + " GROUP BY a"))
+                .getRows())
+        .containsExactly(
+            List.of("{'b': [0.10000000149011612, nan], 'c': {k=x}, 'd': [3], 'e': [[1]]}", 2L));
+    assertThatThrownBy(
+            () ->
+                http.commitChanges(
+                    table + "-bad",
+                    new Changes()
+                        .appendRows(
+                            table, List.of(Map.of("a", Map.of("d", List.of(new byte[1])))))))
+        .hasMessageContaining("'a.d' has type=SMALLINT");
+  }
+
+  @Test
   void returnsTheExactValueOfANestedFloat() {
     String sql =
         """

@@ -1,14 +1,7 @@
 package dev.lockstep.differential.grammar;
-import static java.util.stream.Collectors.joining;
-import java.util.LinkedHashMap;
-import java.util.function.UnaryOperator;
+
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.StringJoiner;
-import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,6 +13,14 @@ import dev.lockstep.differential.grammar.NestedType.Struct;
 import dev.lockstep.differential.history.Query;
 import dev.lockstep.differential.history.Statement;
 import dev.lockstep.differential.history.Step;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Generates a table of nested columns, its rows, changes of its fields, and queries of paths. */
 final class NestedSteps {
@@ -46,8 +47,15 @@ final class NestedSteps {
   }
 
   List<Step> generateSteps() {
-    choices.generateList(2, 3, () -> NestedType.drawType(choices, 3, this::createName)).forEach(type -> columns.put(createName(), type));
-    String create = "CREATE TABLE " + TABLE + " (k BIGINT%s, " + joinColumns((name, type) -> name + " " + type.toSql()) + ")";
+    choices
+        .generateList(2, 3, () -> NestedType.drawType(choices, 3, this::createName))
+        .forEach(type -> columns.put(createName(), type));
+    String create =
+        "CREATE TABLE "
+            + TABLE
+            + " (k BIGINT%s, "
+            + joinColumns((name, type) -> name + " " + type.toSql())
+            + ")";
     // DuckDB changes no type in a table with an index, and all keys are distinct.
     addWrite(create.formatted(hasKey ? " PRIMARY KEY" : ""), create.formatted(""));
     for (int change = 0; change < CHANGE_COUNT; change++) {
@@ -61,7 +69,9 @@ final class NestedSteps {
       if (change == CHANGE_COUNT / 2 || change == CHANGE_COUNT - 1) {
         steps.add(new Step.Compaction());
       }
-      addRead("SELECT count(*) AS n, %s FROM %s GROUP BY ALL".formatted(joinColumns((name, _) -> name + "::VARCHAR AS " + name), TABLE));
+      addRead(
+          "SELECT count(*) AS n, %s FROM %s GROUP BY ALL"
+              .formatted(joinColumns((name, _) -> name + "::VARCHAR AS " + name), TABLE));
       choices.generateList(2, 3, this::generateQuery).forEach(this::addRead);
     }
     return steps;
@@ -72,20 +82,36 @@ final class NestedSteps {
   }
 
   private String joinColumns(BiFunction<String, NestedType, String> renderer) {
-    return columns.entrySet().stream().map(column -> renderer.apply(column.getKey(), column.getValue())).collect(joining(", "));
+    return columns.entrySet().stream()
+        .map(column -> renderer.apply(column.getKey(), column.getValue()))
+        .collect(joining(", "));
   }
 
   private void addWrite(String sql, String referenceSql) {
-    steps.add(new Step.Write(List.of(Step.Write.createSqlOperation(Statement.of(sql))), List.of(Statement.of(referenceSql))));
+    steps.add(
+        new Step.Write(
+            List.of(Step.Write.createSqlOperation(Statement.of(sql))),
+            List.of(Statement.of(referenceSql))));
   }
 
   private void addRead(String sql) {
-    steps.add(choices.drawBoolean(15) ? new Step.DeferredRead(Query.of(sql)) : new Step.Read(Query.of(sql)));
+    steps.add(
+        choices.drawBoolean(15)
+            ? new Step.DeferredRead(Query.of(sql))
+            : new Step.Read(Query.of(sql)));
   }
 
   private void addInsert() {
-    List<String> rows = choices.generateList(1, 6, () -> "(%d, %s)".formatted(rowCount++, joinColumns((_, type) -> type.drawValue(choices).sql())));
-    steps.add(Step.Write.of(Statement.of("INSERT INTO " + TABLE + " VALUES " + String.join(", ", rows))));
+    List<String> rows =
+        choices.generateList(
+            1,
+            6,
+            () ->
+                "(%d, %s)"
+                    .formatted(
+                        rowCount++, joinColumns((_, type) -> type.drawValue(choices).sql())));
+    steps.add(
+        Step.Write.of(Statement.of("INSERT INTO " + TABLE + " VALUES " + String.join(", ", rows))));
   }
 
   private void addLoad() {
@@ -103,19 +129,40 @@ final class NestedSteps {
               });
       values.add("(" + rowCount++ + ", " + sql + ")");
     }
-    steps.add(new Step.Write(List.of(operation), List.of(Statement.of("INSERT INTO " + TABLE + " VALUES " + values))));
+    steps.add(
+        new Step.Write(
+            List.of(operation),
+            List.of(Statement.of("INSERT INTO " + TABLE + " VALUES " + values))));
   }
 
   private void addBulkInsert() {
-    String values = joinColumns((_, type) -> choices.generateList(5, 5, () -> type.drawValue(choices).sql()) + "[1 + i % 5]");
-    steps.add(Step.Write.of(Statement.of("INSERT INTO %s SELECT i, %s FROM range(%d, %d) AS numbers(i)".formatted(TABLE, values, rowCount, rowCount + BULK_ROW_COUNT))));
+    String values =
+        joinColumns(
+            (_, type) ->
+                choices.generateList(5, 5, () -> type.drawValue(choices).sql()) + "[1 + i % 5]");
+    steps.add(
+        Step.Write.of(
+            Statement.of(
+                "INSERT INTO %s SELECT i, %s FROM range(%d, %d) AS numbers(i)"
+                    .formatted(TABLE, values, rowCount, rowCount + BULK_ROW_COUNT))));
     rowCount += BULK_ROW_COUNT;
   }
 
   private void addCorrection() {
     String name = choices.pickOne(List.copyOf(columns.keySet()));
-    String statement = choices.drawBoolean(50) ? "DELETE FROM " + TABLE : "UPDATE %s SET %s = %s".formatted(TABLE, name, requireNonNull(columns.get(name)).drawValue(choices).sql());
-    steps.add(Step.Write.of(Statement.of(statement + " WHERE k % 3 = " + choices.drawInt(0, 2) + " AND " + generatePredicate())));
+    String statement =
+        choices.drawBoolean(50)
+            ? "DELETE FROM " + TABLE
+            : "UPDATE %s SET %s = %s"
+                .formatted(TABLE, name, requireNonNull(columns.get(name)).drawValue(choices).sql());
+    steps.add(
+        Step.Write.of(
+            Statement.of(
+                statement
+                    + " WHERE k % 3 = "
+                    + choices.drawInt(0, 2)
+                    + " AND "
+                    + generatePredicate())));
   }
 
   private void addAlteration() {
@@ -124,8 +171,13 @@ final class NestedSteps {
     if (alteration != null) {
       columns.put(name, alteration.type);
       // DuckDB's cast between structs matches fields by name.
-      String reference = alteration.clause.startsWith("RENAME") ? alteration.clause : "ALTER COLUMN " + name + " TYPE " + alteration.type.toSql();
-      addWrite("ALTER TABLE " + TABLE + " " + alteration.clause, "ALTER TABLE " + TABLE + " " + reference);
+      String reference =
+          alteration.clause.startsWith("RENAME")
+              ? alteration.clause
+              : "ALTER COLUMN " + name + " TYPE " + alteration.type.toSql();
+      addWrite(
+          "ALTER TABLE " + TABLE + " " + alteration.clause,
+          "ALTER TABLE " + TABLE + " " + reference);
     }
   }
 
@@ -133,24 +185,36 @@ final class NestedSteps {
   private @Nullable Alteration alterType(String path, NestedType type) {
     return switch (type) {
       case Scalar(var scalar) -> {
-        List<ColumnType> wider = scalar.listWiderTypes().stream().filter(other -> other.getFamily() == scalar.getFamily()).toList();
+        List<ColumnType> wider =
+            scalar.listWiderTypes().stream()
+                .filter(other -> other.getFamily() == scalar.getFamily())
+                .toList();
         Scalar widened = wider.isEmpty() ? null : new Scalar(choices.pickOne(wider));
-        yield widened == null ? null : new Alteration(widened, "ALTER COLUMN " + path + " TYPE " + widened.toSql());
+        yield widened == null
+            ? null
+            : new Alteration(widened, "ALTER COLUMN " + path + " TYPE " + widened.toSql());
       }
-      case ListOf(var element) -> wrapAlteration(alterType(path + ".element", element), ListOf::new);
-      case MapOf(boolean hasTextKeys, var value) -> wrapAlteration(alterType(path + ".value", value), changed -> new MapOf(hasTextKeys, changed));
+      case ListOf(var element) ->
+          wrapAlteration(alterType(path + ".element", element), ListOf::new);
+      case MapOf(boolean hasTextKeys, var value) ->
+          wrapAlteration(
+              alterType(path + ".value", value), changed -> new MapOf(hasTextKeys, changed));
       case Struct(var fields) -> alterStruct(path, fields);
     };
   }
 
-  private static @Nullable Alteration wrapAlteration(@Nullable Alteration inner, UnaryOperator<NestedType> wrapper) {
+  private static @Nullable Alteration wrapAlteration(
+      @Nullable Alteration inner, UnaryOperator<NestedType> wrapper) {
     return inner == null ? null : new Alteration(wrapper.apply(inner.type), inner.clause);
   }
 
   private Alteration alterStruct(String path, Map<String, NestedType> fields) {
     String name = choices.pickOne(List.copyOf(fields.keySet()));
     Map<String, NestedType> changed = new LinkedHashMap<>(fields);
-    Alteration inner = choices.drawBoolean(50) ? alterType(path + "." + name, requireNonNull(fields.get(name))) : null;
+    Alteration inner =
+        choices.drawBoolean(50)
+            ? alterType(path + "." + name, requireNonNull(fields.get(name)))
+            : null;
     String newName = createName();
     String clause;
     if (inner != null) {
@@ -164,7 +228,9 @@ final class NestedSteps {
       fields.forEach((field, type) -> changed.put(field.equals(name) ? newName : field, type));
       clause = "RENAME COLUMN %s.%s TO %s".formatted(path, name, newName);
     } else {
-      NestedType added = NestedType.drawType(choices, choices.drawInt(0, path.contains(".") ? 1 : 2), this::createName);
+      NestedType added =
+          NestedType.drawType(
+              choices, choices.drawInt(0, path.contains(".") ? 1 : 2), this::createName);
       changed.put(newName, added);
       clause = "ADD COLUMN %s.%s %s".formatted(path, newName, added.toSql());
     }
@@ -183,8 +249,13 @@ final class NestedSteps {
     }
     return switch (start.type) {
       case Scalar _ -> start;
-      case ListOf(var element) -> drawPath(new Path(start.sql + "[" + choices.drawInt(-2, 3) + "]", element));
-      case MapOf map -> drawPath(new Path(start.sql + "[" + map.formatKey(choices.drawInt(0, NestedType.KEY_COUNT)) + "]", map.value()));
+      case ListOf(var element) ->
+          drawPath(new Path(start.sql + "[" + choices.drawInt(-2, 3) + "]", element));
+      case MapOf map ->
+          drawPath(
+              new Path(
+                  start.sql + "[" + map.formatKey(choices.drawInt(0, NestedType.KEY_COUNT)) + "]",
+                  map.value()));
       case Struct(var fields) -> {
         String name = choices.pickOne(List.copyOf(fields.keySet()));
         yield drawPath(new Path("(" + start.sql + ")." + name, requireNonNull(fields.get(name))));
@@ -197,7 +268,10 @@ final class NestedSteps {
     return switch (path.type) {
       case Scalar _ -> path.sql;
       case ListOf _ -> "len(" + path.sql + ")";
-      case MapOf _ -> choices.pickOne("len(map_keys(%s))", "len(map_values(%s))", "map_keys(%s)[1]").formatted(path.sql);
+      case MapOf _ ->
+          choices
+              .pickOne("len(map_keys(%s))", "len(map_values(%s))", "map_keys(%s)[1]")
+              .formatted(path.sql);
       case Struct _ -> "(" + path.sql + " IS NULL)";
     };
   }
@@ -205,9 +279,14 @@ final class NestedSteps {
   private String generatePredicate() {
     Path path = drawPath(drawColumn());
     return switch (path.type) {
-      case Scalar(var type) when type != ColumnType.JSON -> path.sql + choices.pickOne(" = ", " < ", " >= ") + type.drawValue(choices, 0).toTypedSql();
-      case ListOf(Scalar(var type)) when type != ColumnType.JSON -> "list_contains(%s, %s)".formatted(path.sql, type.drawValue(choices, 5).toTypedSql());
-      case MapOf map -> "map_contains(%s, %s)".formatted(path.sql, map.formatKey(choices.drawInt(0, 2)));
+      case Scalar(var type) when type != ColumnType.JSON ->
+          path.sql
+              + choices.pickOne(" = ", " < ", " >= ")
+              + type.drawValue(choices, 0).toTypedSql();
+      case ListOf(Scalar(var type)) when type != ColumnType.JSON ->
+          "list_contains(%s, %s)".formatted(path.sql, type.drawValue(choices, 5).toTypedSql());
+      case MapOf map ->
+          "map_contains(%s, %s)".formatted(path.sql, map.formatKey(choices.drawInt(0, 2)));
       default -> path.sql + choices.pickOne(" IS NULL", " IS NOT NULL");
     };
   }
@@ -225,7 +304,11 @@ final class NestedSteps {
     String source;
     String value;
     if (list != null && choices.drawBoolean(60)) {
-      source = choices.pickOne("%1$s, unnest(%2$s) AS elements(e)", "(SELECT *, unnest(%2$s) AS e FROM %1$s)").formatted(TABLE, list.sql);
+      source =
+          choices
+              .pickOne(
+                  "%1$s, unnest(%2$s) AS elements(e)", "(SELECT *, unnest(%2$s) AS e FROM %1$s)")
+              .formatted(TABLE, list.sql);
       value = generateScalar(new Path("e", ((ListOf) list.type).element()));
     } else {
       source =
@@ -238,6 +321,7 @@ final class NestedSteps {
               .formatted(TABLE);
       value = generateScalar(column);
     }
-    return "SELECT %s AS v, count(*) AS n, sum(k) AS total FROM %s WHERE %s GROUP BY 1".formatted(value, source, condition);
+    return "SELECT %s AS v, count(*) AS n, sum(k) AS total FROM %s WHERE %s GROUP BY 1"
+        .formatted(value, source, condition);
   }
 }

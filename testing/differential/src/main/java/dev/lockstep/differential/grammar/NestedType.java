@@ -1,18 +1,19 @@
 package dev.lockstep.differential.grammar;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
+
 import static java.util.stream.Collectors.joining;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A tree of structs, lists and maps. */
 sealed interface NestedType {
@@ -35,7 +36,8 @@ sealed interface NestedType {
 
   /** Draws a type of at most {@code depth} levels, whose fields are named by {@code names}. */
   static NestedType drawType(Choices choices, int depth, Supplier<String> names) {
-    Supplier<NestedType> children = () -> drawType(choices, choices.drawBoolean(45) ? 0 : depth - 1, names);
+    Supplier<NestedType> children =
+        () -> drawType(choices, choices.drawBoolean(45) ? 0 : depth - 1, names);
     if (depth == 0) {
       return new Scalar(choices.pickOne(List.of(ColumnType.values())));
     }
@@ -54,8 +56,12 @@ sealed interface NestedType {
     return switch (this) {
       case Scalar(var type) -> type.getSql();
       case ListOf(var element) -> element.toSql() + "[]";
-      case MapOf(boolean hasTextKeys, var value) -> "MAP(%s, %s)".formatted(hasTextKeys ? "VARCHAR" : "INTEGER", value.toSql());
-      case Struct(var fields) -> fields.entrySet().stream().map(field -> field.getKey() + " " + field.getValue().toSql()).collect(joining(", ", "STRUCT(", ")"));
+      case MapOf(boolean hasTextKeys, var value) ->
+          "MAP(%s, %s)".formatted(hasTextKeys ? "VARCHAR" : "INTEGER", value.toSql());
+      case Struct(var fields) ->
+          fields.entrySet().stream()
+              .map(field -> field.getKey() + " " + field.getValue().toSql())
+              .collect(joining(", ", "STRUCT(", ")"));
     };
   }
 
@@ -88,7 +94,9 @@ sealed interface NestedType {
         yield new Literal(parts + "::" + toSql(), array);
       }
       case MapOf(_, var value) -> {
-        choices.pickSome(IntStream.range(0, KEY_COUNT).boxed().toList(), 0, KEY_COUNT).forEach(key -> addEntry.accept(key.toString(), value.drawValue(choices)));
+        choices
+            .pickSome(IntStream.range(0, KEY_COUNT).boxed().toList(), 0, KEY_COUNT)
+            .forEach(key -> addEntry.accept(key.toString(), value.drawValue(choices)));
         yield new Literal("MAP {" + String.join(", ", parts) + "}::" + toSql(), object);
       }
       case Struct(var fields) -> {
