@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.membership;
 
+import com.google.common.collect.Iterables;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lockstep.cluster.membership.KeyStatistics.KeyDistribution;
@@ -45,6 +47,15 @@ final class ShardPlanner {
 
   /** An owner costs memory, so it is busier than the replica of a whole dataset. */
   private static final double TARGET_UTILIZATION = 0.3;
+
+  /** While shards would leave most nodes idle, owners are as busy as those replicas. */
+  private static final double SPARE_TARGET_UTILIZATION = 0.1;
+
+  /** A full shard keeps a node with this many cores busy, so spare nodes get smaller shards. */
+  private static final int MAX_SMALL_NODE_CORE_COUNT = 2;
+
+  /** Further slices of each commit would fill the backlog of its table. */
+  private static final int MAX_SPARE_SHARD_COUNT = 8;
 
   /** Below this many cores, no query would notice a cold shard. */
   private static final double IDLE_LOAD = 1e-3;
@@ -162,6 +173,9 @@ final class ShardPlanner {
     private final long typicalBytes;
     private final double targetBytes;
 
+    /** Below {@link #targetBytes} if there are spare nodes. */
+    private final double spareTargetBytes;
+
     Round(
         Map<Member, Long> shardBytesByMember,
         Map<String, Double> queryLoads,
@@ -184,6 +198,16 @@ final class ShardPlanner {
           Math.max(
               (double) typicalBytes,
               totalBytes / Math.max(placement.getMaxShardCount(), sizes.size()));
+      boolean hasSmallNodes =
+          Iterables.all(
+              shardBytesByMember.keySet(),
+              member -> member.coreCount() <= MAX_SMALL_NODE_CORE_COUNT);
+      // Half of the nodes stay free for further owners, and for the datasets that are not divided.
+      this.spareTargetBytes =
+          hasSmallNodes && sizes.size() >= 4 * MAX_SPARE_SHARD_COUNT
+              ? Math.clamp(
+                  2 * totalBytes / placement.getMaxShardCount(), typicalBytes / 2.0, targetBytes)
+              : targetBytes;
     }
 
     Plan planDatasets() {
@@ -223,7 +247,11 @@ final class ShardPlanner {
 
     /** A dataset with a configured key is divided even if others take most of the memory. */
     private double getTargetBytes(String dataset) {
-      return options.get().findKeyName(dataset).isEmpty() ? targetBytes : (double) typicalBytes;
+      double byteCount =
+          Math.clamp(getBytes(dataset) / MAX_SPARE_SHARD_COUNT, spareTargetBytes, targetBytes);
+      return options.get().findKeyName(dataset).isEmpty()
+          ? byteCount
+          : Math.min(byteCount, (double) typicalBytes);
     }
 
     private double getBytes(String dataset) {
@@ -395,7 +423,7 @@ final class ShardPlanner {
       double coreCount =
           (owners.isEmpty() ? shardBytesByMember.keySet() : owners)
               .stream().mapToInt(Member::coreCount).average().orElseThrow();
-      double neededCount = load / coreCount / TARGET_UTILIZATION;
+      double neededCount = load / coreCount / (spareTargetBytes < targetBytes ? SPARE_TARGET_UTILIZATION : TARGET_UTILIZATION);
       boolean keepsCount =
           !owners.isEmpty()
               && (!hasHistory
