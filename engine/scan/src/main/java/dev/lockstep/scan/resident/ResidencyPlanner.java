@@ -43,6 +43,8 @@ final class ResidencyPlanner {
   /** Scans of at most this much of the latest time count as recent. */
   private static final Duration RECENT_PERIOD = Duration.ofHours(2);
 
+  private static final Duration MAX_FLOOR_MARGIN = Duration.ofMinutes(2);
+
   /** A column that fewer of the covered scans read is left to the files. */
   private static final int MAX_SCANS_PER_COLUMN_USE = 32;
 
@@ -74,15 +76,23 @@ final class ResidencyPlanner {
       long floor,
       RecentTime recentTime) {
     /**
-     * A shard starts with all of the period that it is sized for. The first samples rarely show the
-     * longest window, and a second load of so many rows takes seconds.
+     * The samples rarely show the longest window, and a second load of so many rows takes seconds.
+     * So a shard keeps all of the period that it is sized for, and a whole table a margin.
      */
     long getLoadedFloor() {
-      if (shard.isWhole() || floor == ResidentRows.NO_FLOOR) {
+      if (floor == ResidentRows.NO_FLOOR || recentTime.getTime() == RecentTime.UNKNOWN) {
         return floor;
       }
       Column timeColumn = layout.getColumns().get(layout.getTimeColumn());
-      return Math.min(floor, computePeriodStart(recentTime.getTime(), timeColumn));
+      if (!shard.isWhole()) {
+        return Math.min(floor, computePeriodStart(recentTime.getTime(), timeColumn));
+      }
+      long margin =
+          Math.clamp(
+              LongMath.saturatedSubtract(recentTime.getTime(), floor) / 2,
+              0,
+              RecentTime.convertDuration(MAX_FLOOR_MARGIN, timeColumn));
+      return LongMath.saturatedSubtract(floor, margin);
     }
   }
 

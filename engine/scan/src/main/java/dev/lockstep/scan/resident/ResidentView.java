@@ -174,14 +174,15 @@ final class ResidentView {
     return sampledMinTimes.size();
   }
 
-  /** Loads the groups before any scan has asked for them. */
-  void expectScans() {
-    synchronized (this) {
-      lastScanNanos = environment.clock().getNanos();
-    }
-    if (slot.peek() == null) {
-      requestUpdate();
-    }
+  /** Loads the groups at the applied {@code table}, before any scan can ask for them. */
+  void preloadGroups(ScanContext context, Table table) {
+    tryUpdateGroups(context, table);
+    hasTriedLoad = true;
+  }
+
+  /** Keeps the groups although no scan has asked for them yet. */
+  synchronized void expectScans() {
+    lastScanNanos = environment.clock().getNanos();
   }
 
   synchronized boolean isIdle() {
@@ -234,11 +235,27 @@ final class ResidentView {
   }
 
   private void runUpdate() {
+    int permitCount = slot.peek() == null ? 1 : 0;
+    environment.loadPermits().acquireUninterruptibly(permitCount);
     try {
       Table table = awaitAppliedTable();
       if (table != null) {
-        updateGroups(table);
+        // A cold shard would yield its core only to statements that read the same files.
+        boolean isAwaited = gate.isClosed() && environment.assignments().isSharded(table.getName());
+        tryUpdateGroups(
+            isAwaited ? new WriterContext(environment) : environment.contexts().get(), table);
       }
+    } finally {
+      environment.loadPermits().release(permitCount);
+      hasTriedLoad = true;
+      gate.open();
+      isUpdating.set(false);
+    }
+  }
+
+  private void tryUpdateGroups(ScanContext context, Table table) {
+    try {
+      updateGroups(context, table);
     } catch (RuntimeException e) {
       LOG.debug(
           "rollupId={} of table={} is not resident", rollupId, newestTable.get().getName(), e);
@@ -250,10 +267,6 @@ final class ResidentView {
       failureDelayNanos =
           Math.clamp(2 * failureDelayNanos, FAILURE_DELAY.toNanos(), MAX_FAILURE_DELAY.toNanos());
       nextLoadNanos = environment.clock().getNanos() + failureDelayNanos;
-    } finally {
-      hasTriedLoad = true;
-      gate.open();
-      isUpdating.set(false);
     }
   }
 
@@ -267,7 +280,7 @@ final class ResidentView {
     return resident.hasApplied(table) && !isDropped ? table : null;
   }
 
-  private void updateGroups(Table table) {
+  private void updateGroups(ScanContext context, Table table) {
     State state = slot.peek();
     Groups old = state == null ? null : state.current;
     TableShard shard = resident.getRows().getShard();
@@ -280,7 +293,6 @@ final class ResidentView {
     Filter staleKeys = commits == null ? Filter.all() : findStaleKeys(commits, rows);
     List<GroupChunk> chunks;
     if (old != null && commits != null && !staleKeys.isAll()) {
-      ScanContext context = environment.contexts().get();
       GroupEditor editor = createEditor(context, table, old.chunks, rows);
       if (!shard.equals(old.shard)) {
         editor.removeKeys(shard.toFilter().negate());
@@ -294,7 +306,7 @@ final class ResidentView {
       }
       chunks = editor.finishChunks();
     } else if (mayLoad()) {
-      chunks = loadGroups(table, rows);
+      chunks = loadGroups(context, table, rows);
     } else {
       slot.clear();
       return;
@@ -309,28 +321,18 @@ final class ResidentView {
     }
   }
 
-  private List<GroupChunk> loadGroups(Table table, Filter rows) {
-    environment.loadPermits().acquireUninterruptibly();
-    try {
-      long startNanos = environment.clock().getNanos();
-      // A cold shard would yield its core only to statements that read the same files.
-      ScanContext context =
-          gate.isClosed() && environment.assignments().isSharded(table.getName())
-              ? new WriterContext(environment)
-              : environment.contexts().get();
-      GroupEditor editor = createEditor(context, table, List.of(), rows);
-      addStoredGroups(context, table, rows, editor);
-      List<GroupChunk> chunks = editor.finishChunks();
-      long endNanos = environment.clock().getNanos();
-      nextLoadNanos =
-          environment.limits().isEager()
-              ? endNanos
-              : endNanos + MIN_DELAY_PER_LOAD_TIME * (endNanos - startNanos);
-      environment.store().getTotals().add(ScanCounters.Counter.RESIDENT_VIEW_LOADS, 1);
-      return chunks;
-    } finally {
-      environment.loadPermits().release();
-    }
+  private List<GroupChunk> loadGroups(ScanContext context, Table table, Filter rows) {
+    long startNanos = environment.clock().getNanos();
+    GroupEditor editor = createEditor(context, table, List.of(), rows);
+    addStoredGroups(context, table, rows, editor);
+    List<GroupChunk> chunks = editor.finishChunks();
+    long endNanos = environment.clock().getNanos();
+    nextLoadNanos =
+        environment.limits().isEager()
+            ? endNanos
+            : endNanos + MIN_DELAY_PER_LOAD_TIME * (endNanos - startNanos);
+    environment.store().getTotals().add(ScanCounters.Counter.RESIDENT_VIEW_LOADS, 1);
+    return chunks;
   }
 
   private GroupEditor createEditor(

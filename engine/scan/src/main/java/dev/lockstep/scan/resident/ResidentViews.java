@@ -135,11 +135,26 @@ final class ResidentViews {
     return viewsByRollupId.values().stream().flatMap(Optional::stream);
   }
 
-  /** Loads all views before any scan has asked for them. */
-  void expectScans() {
+  /**
+   * Loads the views that {@code replaced} has, and in a shard all. Scans would otherwise wait for
+   * them once they get this table, which has applied {@code table}.
+   */
+  void preloadViews(ScanContext context, Table table, @Nullable ResidentTable replaced) {
     for (Rollup rollup : resident.getLayout().getSchema().rollups()) {
-      Stream.ofNullable(findView(rollup.id())).forEach(ResidentView::expectScans);
+      boolean isNeeded =
+          replaced == null
+              ? !resident.getRows().getShard().isWhole()
+              : replaced.getViews().isLoaded(rollup.id());
+      ResidentView view = isNeeded ? findView(rollup.id()) : null;
+      if (view != null) {
+        view.preloadGroups(context, table);
+      }
     }
+  }
+
+  /** Keeps the views although no scan has asked for them yet. */
+  void expectScans() {
+    streamViews().forEach(ResidentView::expectScans);
   }
 
   /** One thread at a time calls it, about once a second. */

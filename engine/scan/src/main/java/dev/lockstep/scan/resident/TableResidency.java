@@ -182,11 +182,11 @@ final class TableResidency {
    * Notes a newer {@code snapshot}, and returns whether the caller is to {@link #followCommits}.
    */
   boolean offerSnapshot(Snapshot snapshot) {
-    if (resident.get() == null) {
-      return false;
+    boolean isResident = resident.get() != null;
+    if (isResident || loadingLayout != null) {
+      unreadSnapshot.set(snapshot);
     }
-    unreadSnapshot.set(snapshot);
-    return isFollowing.compareAndSet(false, true);
+    return isResident && isFollowing.compareAndSet(false, true);
   }
 
   /** Applies the known commits. Unless it {@code mayWait}, a fetch moves to another thread. */
@@ -410,7 +410,7 @@ final class TableResidency {
   private void applyPlan(
       ScanContext context, @Nullable ResidentTable current, ResidencyPlanner.Plan plan) {
     if (current != null && current.getLayout().hasSameRoles(plan.layout())) {
-      raiseFloor(current, plan.floor());
+      raiseFloor(current, plan.getLoadedFloor());
       if (current.getLayout().containsColumns(plan.layout().getColumns())
           && current.containsShard(plan.shard())
           && current.getRows().getPartitionedRows().enclosesShard(plan.partitionedRows())
@@ -490,7 +490,8 @@ final class TableResidency {
             .apply(context, ScanRequest.of(table, layout.getColumns(), filter))) {
       scan.expectFullRead();
       loaded.loadRows(context, scan, () -> limitLoad(context, loaded, scan));
-      catchUpLoad(context, loaded);
+      loaded.getViews().preloadViews(context, catchUpLoad(context, loaded), resident.get());
+      var _ = catchUpLoad(context, loaded);
       loadNanos = environment.clock().getNanos();
       floorPeriodNanos = loadNanos;
       currentPeriodFloor = floor;
@@ -521,14 +522,20 @@ final class TableResidency {
     }
   }
 
-  /** Statements would otherwise wait for the commits that arrived during the load. */
-  private void catchUpLoad(ScanContext context, ResidentTable loaded) {
+  /**
+   * Statements would otherwise wait for the commits that arrived during the load. Returns the
+   * applied version.
+   */
+  private Table catchUpLoad(ScanContext context, ResidentTable loaded) {
+    // The follower of the resident rows takes its snapshots itself.
+    Table table = resident.get() == null ? readNewestTable() : demand.getNewestTable();
     List<TableChange> changes =
         loaded
-            .listMissingChanges(demand.getNewestTable(), BACKGROUND_GAP)
+            .listMissingChanges(table, BACKGROUND_GAP)
             .orElseThrow(() -> new IllegalStateException("too many commits overtook the load"));
     if (!loaded.applyChanges(context, new WriterContext(environment), changes, BACKGROUND_GAP)) {
       throw requireNonNull(loaded.findFailure());
     }
+    return table;
   }
 }

@@ -41,6 +41,9 @@ final class RoutePlanner {
   /** A node is too small for a dataset whose commits take more than this share of its cores. */
   static final double MAX_WRITE_UTILIZATION = 0.01;
 
+  /** While a node is idle, no owner stays where other datasets take this share of the cores. */
+  private static final double MAX_SHARED_UTILIZATION = 0.02;
+
   /** Loads omit messages and garbage collection, so a node is full well below 1. */
   private static final double MAX_LARGE_NODE_UTILIZATION = 0.25;
 
@@ -219,19 +222,24 @@ final class RoutePlanner {
     }
   }
 
-  /** A move must at least halve the excess over the target. */
+  /** A move must at least halve the excess over the target, or use an idle node. */
   private void moveBusiestOwner(Route route) {
     Member busiest =
         Collections.max(
             route.owners, Comparator.comparingDouble(owner -> getUtilization(owner, 0)));
     double utilization = getUtilization(busiest, 0);
-    if (utilization > targetUtilization * TOLERANCE) {
+    boolean isOverloaded = utilization > targetUtilization * TOLERANCE;
+    boolean isShared = getUtilization(busiest, -route.share) > MAX_SHARED_UTILIZATION;
+    if (isOverloaded || (isShared && loadsByMember.containsValue(0.0))) {
       listCandidates(route).stream()
           .filter(candidate -> !isSmall(candidate, route) || isSmall(busiest, route))
           .findFirst()
           .filter(
               candidate ->
-                  getUtilization(candidate, route.share) < (utilization + targetUtilization) / 2)
+                  isOverloaded
+                      ? getUtilization(candidate, route.share)
+                          < (utilization + targetUtilization) / 2
+                      : getUtilization(candidate, 0) == 0)
           .ifPresent(
               candidate -> {
                 route.owners.remove(busiest);

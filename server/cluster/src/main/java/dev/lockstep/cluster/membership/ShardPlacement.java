@@ -31,6 +31,7 @@ final class ShardPlacement {
   private final Map<Member, Long> shardBytesByMember;
   private final Rendezvous rendezvous;
   private final Map<Member, Double> usedBytesByMember = new HashMap<>();
+  private final Map<Member, Double> wholeBytesByMember = new HashMap<>();
   private boolean hasMovedShard;
 
   /** {@code shardBytesByMember} has the nodes that may own shards. */
@@ -52,6 +53,11 @@ final class ShardPlacement {
           .owners()
           .forEach(owner -> usedBytesByMember.merge(owner, byteCount / shards.size(), Double::sum));
     }
+  }
+
+  /** Makes new shards avoid the {@code owners} of an undivided dataset, who keep its first ones. */
+  void addWholeDataset(List<Member> owners, double byteCount) {
+    owners.forEach(owner -> wholeBytesByMember.merge(owner, byteCount, Double::sum));
   }
 
   /** Returns the memory of {@code member} that shards take, in shards of its size. */
@@ -158,7 +164,10 @@ final class ShardPlacement {
     return Comparator.<Member>comparingLong(
             member -> otherOwners.stream().filter(owner -> sharesZone(owner, member)).count())
         .thenComparing(isServing::test)
-        .thenComparingDouble(member -> countShards(member, demand.byteCount));
+        .thenComparingDouble(
+            member ->
+                countShards(
+                    member, demand.byteCount + wholeBytesByMember.getOrDefault(member, 0.0)));
   }
 
   private static boolean sharesZone(Member left, Member right) {

@@ -1,8 +1,8 @@
 package dev.lockstep.cluster.membership;
 
 import com.google.common.collect.Iterables;
-
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lockstep.cluster.membership.KeyStatistics.KeyDistribution;
 import dev.lockstep.cluster.proto.KeySampleMessage;
@@ -57,11 +57,14 @@ final class ShardPlanner {
   /** Further slices of each commit would fill the backlog of its table. */
   private static final int MAX_SPARE_SHARD_COUNT = 8;
 
+  /** The cores that following the commits of a full shard takes. */
+  private static final double FULL_SHARD_LOAD = 0.1;
+
   /** Below this many cores, no query would notice a cold shard. */
   private static final double IDLE_LOAD = 1e-3;
 
   private static final Duration MIN_CHANGE_INTERVAL = Duration.ofSeconds(20);
-  private static final Duration MAX_WARM_UP_TIME = Duration.ofSeconds(60);
+  private static final Duration MAX_WARM_UP_TIME = Duration.ofMinutes(2);
 
   /** Outlasts a pause of the writers, and the restart of a node. */
   private static final Duration MERGE_DELAY = Duration.ofMinutes(5);
@@ -219,6 +222,10 @@ final class ShardPlanner {
                 planned.put(dataset, removeLostOwners(shards));
                 addUsedBytes(dataset, planned.get(dataset), 1);
               });
+      Maps.filterKeys(bytesByDataset, dataset -> previous.findShards(dataset).isEmpty())
+          .forEach(
+              (dataset, bytes) ->
+                  placement.addWholeDataset(previous.getActiveOwners(dataset), bytes));
       bytesByDataset.keySet().stream()
           .sorted(Comparator.comparingDouble(this::getBytes).reversed())
           .forEachOrdered(
@@ -239,8 +246,7 @@ final class ShardPlanner {
                       owner -> memberLoads.merge(owner, getLoad(dataset, owner), Double::sum)));
       // Whole datasets then prefer the nodes with free memory.
       memberLoads.replaceAll(
-          (member, load) ->
-              load + RoutePlanner.MAX_WRITE_UTILIZATION * placement.countShards(member));
+          (member, load) -> load + FULL_SHARD_LOAD * placement.countShards(member));
       boolean mayDivide = placement.getMaxShardCount() > 1;
       return new Plan(new ShardLayout(mayDivide ? typicalBytes : 0, planned), memberLoads);
     }
@@ -423,7 +429,10 @@ final class ShardPlanner {
       double coreCount =
           (owners.isEmpty() ? shardBytesByMember.keySet() : owners)
               .stream().mapToInt(Member::coreCount).average().orElseThrow();
-      double neededCount = load / coreCount / (spareTargetBytes < targetBytes ? SPARE_TARGET_UTILIZATION : TARGET_UTILIZATION);
+      double neededCount =
+          load
+              / coreCount
+              / (spareTargetBytes < targetBytes ? SPARE_TARGET_UTILIZATION : TARGET_UTILIZATION);
       boolean keepsCount =
           !owners.isEmpty()
               && (!hasHistory

@@ -1,22 +1,23 @@
 package dev.lockstep.cluster.membership;
 
-import java.net.URI;
-import java.util.List;
-import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import dev.lockstep.cluster.proto.LoadReportMessage;
+import dev.lockstep.format.filter.Value;
+import dev.lockstep.format.shard.KeySample;
 import dev.lockstep.format.shard.ShardKey;
+import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import dev.lockstep.cluster.proto.LoadReportMessage;
-import java.util.LinkedHashMap;
 import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.lockstep.format.shard.KeySample;
-import dev.lockstep.format.filter.Value;
-import com.google.common.collect.Maps;
-import java.util.Collections;
 
 /** Places 60 datasets with skewed writes and queries on 300 one-core nodes, in simulated time. */
 class LargePlacementTest {
@@ -75,7 +76,7 @@ class LargePlacementTest {
             heldShardCounts.merge(owner, TOTAL_SHARD_COUNT * share / shardCount, Double::sum);
           }
         });
-    assertThat(heldShardCounts).hasSizeGreaterThan(190);
+    assertThat(heldShardCounts).hasSizeGreaterThan(220);
     assertThat(Collections.max(heldShardCounts.values())).isLessThan(1.1);
     assertThat(heldShardCounts.values()).filteredOn(count -> count > 0.8).hasSizeLessThan(30);
     assertThat(view.getShardsByDataset().values().stream().flatMap(s -> s.listOwners().stream()))

@@ -79,9 +79,17 @@ public final class StartupReplay {
             view.listRoutedDatasets(membership.getSelf()).stream(),
             storedSetsByDataset.keySet().stream()
                 .filter(view.createDefaultOwnerPredicate(membership.getSelf())))
-        .filter(dataset -> !loadedDatasets.contains(dataset))
+        .filter(this::isWorthLoading)
         .findFirst()
         .filter(_ -> loadedDatasets.size() < WorkingSets.MAX_DATASET_COUNT);
+  }
+
+  /**
+   * A node gets its shards only after its start, and {@link ShardWarmer} replays their queries.
+   * Until then those would read the files of keys that it may never own.
+   */
+  private boolean isWorthLoading(String dataset) {
+    return !loadedDatasets.contains(dataset) && membership.getView().findShards(dataset).isEmpty();
   }
 
   /** Nodes choose different large sets, so that they do not all read the same objects. */
@@ -90,7 +98,7 @@ public final class StartupReplay {
         storedSets.stream()
             .filter(set -> set.size() * 2 >= storedSets.getFirst().size())
             .map(StoredSet::dataset)
-            .filter(dataset -> !loadedDatasets.contains(dataset))
+            .filter(this::isWorthLoading)
             .toList();
     int hash = membership.getSelf().name().hashCode();
     return datasets.isEmpty()

@@ -50,6 +50,7 @@ public final class LockstepTarget implements Target {
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
+  private static final String NODE_IMPAIRED_HEADER = "Lockstep-Node-Impaired";
   private static final Duration QUERY_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   /** Several times the 30 s in which the cluster promises to resolve an intent. */
@@ -523,7 +524,13 @@ public final class LockstepTarget implements Target {
               headers,
               body,
               ATTEMPT_TIMEOUT,
-              response -> Response.readResponse(response, node));
+              response -> {
+                // The shipped clients leave such a node too.
+                if (response.containsHeader(NODE_IMPAIRED_HEADER)) {
+                  nodes.suspendNode(node);
+                }
+                return Response.readResponse(response, node);
+              });
     } catch (IOException e) {
       nodes.suspendNode(node);
       return new Response(
@@ -542,7 +549,8 @@ public final class LockstepTarget implements Target {
               Map.of(),
               RequestBody.EMPTY,
               READINESS_TIMEOUT,
-              response -> response.getCode() == 200);
+              response ->
+                  response.getCode() == 200 && !response.containsHeader(NODE_IMPAIRED_HEADER));
     } catch (IOException _) {
       return false;
     }

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 
 /**
  * Chooses a random node for each request. Like a load balancer, it avoids a node that is silent,
- * and takes a failed one back once its readiness check passes. Thread-safe.
+ * and takes a failed or impaired one back once its readiness check passes. Thread-safe.
  */
 final class NodePool {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
