@@ -64,6 +64,7 @@ class ScanCacheTest extends ScanTestBase {
   }
 
   private List<Path> listCacheFiles(String cacheName) throws IOException {
+    awaitBackgroundWork(scanner);
     return MoreFiles.listFiles(directory.resolve(cacheName));
   }
 
@@ -104,10 +105,10 @@ class ScanCacheTest extends ScanTestBase {
     history.commit(history.createWrite(contents));
     assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500);
     assertThat(store.getRequestCount())
-        .as("a footer and a chunk of each file, and one listing of restored contents")
-        .isEqualTo(3001);
+        .as("each file, which is small, and one listing of restored contents")
+        .isEqualTo(1501);
     assertThat(scanRows(selectIds(7, 7), 2)).hasSize(1500).containsOnly(List.of(7L));
-    assertThat(store.getRequestCount()).isEqualTo(3001);
+    assertThat(store.getRequestCount()).isEqualTo(1501);
     assertThat(getCounters().get(Counter.DECODED_VALUES)).isEqualTo(1500);
   }
 

@@ -2,6 +2,7 @@ package dev.lockstep.scan.cache;
 
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lockstep.common.Futures;
 import dev.lockstep.format.Checksums;
 import java.io.DataInputStream;
 import java.io.File;
@@ -16,9 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,7 +51,7 @@ public final class DiskCache implements AutoCloseable {
 
   private static final ScopedValue<Boolean> IS_WRITING = ScopedValue.newInstance();
 
-  /** Its reads count as uses of the file. */
+  /** Its reads count as uses of the file. {@code readCount} is negative once that exists. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record PendingContent(byte[] bytes, boolean isReadAhead, AtomicInteger readCount) {}
 
@@ -107,7 +108,9 @@ public final class DiskCache implements AutoCloseable {
   public byte @Nullable [] read(String name, int length) {
     PendingContent pending = pendingContents.get(name);
     if (pending != null) {
-      pending.readCount().incrementAndGet();
+      if (pending.readCount().incrementAndGet() < 0) {
+        var _ = files.findValue(name);
+      }
       return pending.bytes();
     }
     Path path = files.findValue(name);
@@ -171,7 +174,9 @@ public final class DiskCache implements AutoCloseable {
             release.run();
           }
         };
-    if (!trySchedule(write)) {
+    // The pending contents of such a small cache would exceed its capacity.
+    boolean isSynchronous = budget.getCapacityBytes() < MAX_PENDING_BYTES;
+    if (!(isSynchronous ? tryRunOnWriter(write) : trySchedule(write))) {
       release.run();
     }
   }
@@ -211,18 +216,13 @@ public final class DiskCache implements AutoCloseable {
 
   /** See {@link CacheBudget#evictIdleValues}. Returns once the files are deleted. */
   public void evictIdleFiles(int maxIdleSweepCount) {
-    CountDownLatch end = new CountDownLatch(1);
-    Runnable sweep =
-        () -> {
-          try {
-            budget.evictIdleValues(maxIdleSweepCount);
-          } finally {
-            end.countDown();
-          }
-        };
-    if (trySchedule(sweep)) {
-      Uninterruptibles.awaitUninterruptibly(end);
-    }
+    var _ = tryRunOnWriter(() -> budget.evictIdleValues(maxIdleSweepCount));
+  }
+
+  /** Like {@link #trySchedule}, but waits for {@code task}. */
+  private boolean tryRunOnWriter(Runnable task) {
+    FutureTask<Boolean> future = new FutureTask<>(task, true);
+    return trySchedule(future) && Futures.await(future);
   }
 
   /** Returns whether any file is still to be written or deleted. */
@@ -257,7 +257,7 @@ public final class DiskCache implements AutoCloseable {
     if (pending.isReadAhead()) {
       slot.discountNextUse();
     }
-    for (int count = pending.readCount().get(); count > 0; count--) {
+    for (int count = pending.readCount().getAndSet(Integer.MIN_VALUE); count > 0; count--) {
       var _ = slot.get();
     }
   }
