@@ -98,6 +98,24 @@ class RevertTest {
     assertThat(warehouse.query(EVENTS)).containsExactly("1|10", "1|null", "2|30");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "[%s]", "{'x': %s}", "MAP {'k': [%s]}"})
+  void tellsTheSignsOfZerosApart(String template) {
+    String positive = template.formatted("'0.0'::DOUBLE");
+    String negative = template.formatted("'-0.0'::DOUBLE");
+    warehouse.execute(
+        "CREATE TABLE d.z AS SELECT %s AS f".formatted(positive),
+        "INSERT INTO d.z SELECT " + negative);
+    List<String> rows = warehouse.query("SELECT f::VARCHAR FROM d.z ORDER BY 1");
+
+    revertVersion(warehouse.execute("INSERT INTO d.z SELECT " + negative));
+
+    assertThat(warehouse.query("SELECT f::VARCHAR FROM d.z ORDER BY 1"))
+        .doesNotHaveDuplicates()
+        .hasSize(2)
+        .isEqualTo(rows);
+  }
+
   @Test
   void letsOnlyOneOfTwoConcurrentRevertsCommit() {
     long version = warehouse.execute("DELETE FROM d.events WHERE day = 2");

@@ -52,23 +52,47 @@ public final class RowDeltas {
       String addedRows,
       String removedRows) {
     String names = SqlText.listPhysicalNames(columns);
-    // Grouping takes -0.0 for 0.0, and -NaN for NaN.
-    String signs =
-        columns.stream()
-            .filter(
-                column ->
-                    column.type().kind() == TypeKind.FLOAT
-                        || column.type().kind() == TypeKind.DOUBLE)
-            .map(column -> ", signbit(" + column.getPhysicalName() + ")")
-            .collect(joining());
     session.execute(
         """
         CREATE TEMP TABLE %1$s AS SELECT %2$s, sum(sign)::BIGINT AS %3$s, 0 AS %4$s
         FROM (SELECT %2$s, 1 AS sign FROM %5$s UNION ALL SELECT %2$s, -1 FROM %6$s)
         GROUP BY %2$s%7$s HAVING sum(sign) <> 0
         """
-            .formatted(name, names, DELTA, MARKS, addedRows, removedRows, signs));
+            .formatted(
+                name, names, DELTA, MARKS, addedRows, removedRows, renderExactKeys(columns)));
     return new RowDeltas(session, name, columns);
+  }
+
+  /** Returns the further keys without which a grouping takes -0.0 for 0.0, and -NaN for NaN. */
+  private static String renderExactKeys(List<Column> columns) {
+    StringBuilder keys = new StringBuilder();
+    for (Column column : columns) {
+      if (column.type().isNested()) {
+        keys.append(", %s::VARCHAR".formatted(column.getPhysicalName()));
+      } else if (column.type().kind() == TypeKind.FLOAT
+          || column.type().kind() == TypeKind.DOUBLE) {
+        keys.append(", signbit(%s)".formatted(column.getPhysicalName()));
+      }
+    }
+    return keys.toString();
+  }
+
+  /** Returns each row of the relation {@code rows} once. */
+  static String selectDistinct(List<Column> columns, String rows) {
+    return "(SELECT %1$s FROM %2$s GROUP BY %1$s%3$s)"
+        .formatted(SqlText.listPhysicalNames(columns), rows, renderExactKeys(columns));
+  }
+
+  /** A delete by value ignores the sign of a zero, except in a list, whose encoding it compares. */
+  private static String renderDeleteEquality(List<Column> columns) {
+    return SqlText.renderEquality(columns, "l", "r")
+        + columns.stream()
+            .filter(column -> column.type().isNested())
+            .map(
+                column ->
+                    " AND l.%1$s::VARCHAR IS NOT DISTINCT FROM r.%1$s::VARCHAR"
+                        .formatted(column.getPhysicalName()))
+            .collect(joining());
   }
 
   /**
@@ -156,7 +180,7 @@ public final class RowDeltas {
                       .formatted(
                           name,
                           session.bindFiles(compared, files),
-                          SqlText.renderEquality(compared, "l", "r")));
+                          renderDeleteEquality(compared)));
             });
   }
 

@@ -204,8 +204,12 @@ public final class VersionReverter {
                 .formatted(table.name(), version));
       }
       session.recordEqualRows(addedRows, columns);
+      // SQL takes more lists for equal than a delete does, so the delete names each row that it
+      // found.
+      String equalRows =
+          "(FROM %s UNION ALL FROM %s)".formatted(addedRows, otherRows.bindAllRows());
       workspace.deleteEqualRows(
-          table, session.stageRelation("(SELECT DISTINCT * FROM " + addedRows + ")", columns));
+          table, session.stageRelation(RowDeltas.selectDistinct(columns, equalRows), columns));
       restoredRows =
           "(FROM %s UNION ALL FROM %s)".formatted(restoredRows, otherRows.bindAddedRows(0));
     }

@@ -164,18 +164,22 @@ class BranchTest {
     assertThat(warehouse.query(EVENTS)).containsExactly("1|8", "1|20", "1|40", "2|30");
   }
 
-  @Test
-  void keepsTheSignOfANewZero() {
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "[%s]"})
+  void keepsTheSignOfANewZero(String template) {
     warehouse.execute(
-        "CREATE TABLE d.f (x DOUBLE)", "INSERT INTO d.f VALUES (0.0)", "CREATE BRANCH zeros");
-    warehouse.executeOnBranch("zeros", "DELETE FROM d.f");
+        "CREATE TABLE d.f AS SELECT 1 AS n, %s AS x".formatted(template.formatted("0::DOUBLE")),
+        "CREATE BRANCH zeros");
+    warehouse.executeOnBranch("zeros", "DELETE FROM d.f WHERE n % 2 = 1");
     warehouse.execute(
-        "INSERT INTO d.f VALUES ('-0.0'::DOUBLE), (5)", "DELETE FROM d.f WHERE x = 5");
+        "INSERT INTO d.f SELECT unnest([1, 3]), " + template.formatted("'-0.0'::DOUBLE"),
+        "DELETE FROM d.f WHERE n = 3");
     compactTable("d.f");
 
     warehouse.execute("PUBLISH BRANCH zeros KEEP NEW ROWS");
 
-    assertThat(warehouse.query("FROM d.f")).containsExactly("-0.0");
+    assertThat(warehouse.query("SELECT x::VARCHAR FROM d.f"))
+        .containsExactly(template.formatted("-0.0"));
   }
 
   @Test
