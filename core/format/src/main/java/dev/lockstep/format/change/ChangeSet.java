@@ -1,5 +1,6 @@
 package dev.lockstep.format.change;
 
+import dev.lockstep.format.filter.PredicateCodec;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
@@ -113,7 +114,7 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
           .setPendingVersion(pendingBase == null ? 0 : pendingBase.version())
           .setTarget(read.target().toProto())
           .addAllPredicates(
-              Lists.transform(read.predicates(), predicate -> predicate.toProto().toByteString()))
+              Lists.transform(read.predicates(), PredicateCodec::encodePredicate))
           .setReadsWrittenKeys(read.readsWrittenKeys());
     }
     readSet.definitions().forEach(read -> proto.addDefinitionReads(read.toProto()));

@@ -1,5 +1,6 @@
 package dev.lockstep.format.change;
 
+import dev.lockstep.format.filter.PredicateCodec;
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.RowPredicate;
@@ -24,8 +25,7 @@ final class EncodedPredicates extends AbstractList<RowPredicate> implements Rand
     if (predicates == null) {
       predicates =
           encoded.stream()
-              .map(bytes -> Messages.parse(SchemaProtos.RowPredicate.parser(), bytes))
-              .map(RowPredicate::fromProto)
+              .map(PredicateCodec::decodePredicate)
               .toList();
       decoded = predicates;
     }

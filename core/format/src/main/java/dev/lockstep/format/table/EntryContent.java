@@ -1,5 +1,6 @@
 package dev.lockstep.format.table;
 
+import dev.lockstep.format.filter.PredicateCodec;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
@@ -87,7 +88,7 @@ public sealed interface EntryContent {
     switch (this) {
       case Rows(DataFile file) -> proto.setRows(file.toProto());
       case EqualityDelete(DataFile file) -> proto.setEqualityDelete(file.toProto());
-      case PredicateDelete(RowPredicate predicate) -> proto.setPredicateDelete(predicate.toProto());
+      case PredicateDelete(RowPredicate predicate) -> proto.setPredicateDelete(PredicateCodec.encodePredicate(predicate));
     }
     return proto.build();
   }
@@ -97,7 +98,7 @@ public sealed interface EntryContent {
       case ROWS -> new Rows(DataFile.fromProto(proto.getRows()));
       case EQUALITY_DELETE -> new EqualityDelete(DataFile.fromProto(proto.getEqualityDelete()));
       case PREDICATE_DELETE ->
-          new PredicateDelete(RowPredicate.fromProto(proto.getPredicateDelete()));
+          new PredicateDelete(PredicateCodec.decodePredicate(proto.getPredicateDelete()));
       case KIND_NOT_SET -> throw Messages.createUnknownKindError("EntryContent");
     };
   }
