@@ -62,6 +62,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 - [iceberg-import](iceberg-import.md): Making a table equal an Iceberg snapshot, without a copy
 - [ingest-cost](ingest-cost.md): The CPU time and allocation of a commit
+- [small-commits](small-commits.md): The CPU time of a small commit, by duty
+- [column-batches](column-batches.md): An encoding for files of a few rows
 - [row-scanner](row-scanner.md): Parsing JSON rows, and loading every format by column
 - [row-cost](row-cost.md): The CPU time of a row, from the socket to the sealed file
 - [bulk-transfer](bulk-transfer.md): Large loads and results
@@ -174,6 +176,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [compaction-throttles](compaction-throttles.md): Throttling writers that outrun compaction
 - [compaction-assignment](compaction-assignment.md): Which node compacts a table
 - [compaction-cost](compaction-cost.md): The CPU time of compaction
+- [tail-flush](tail-flush.md): Merging small commits in one pass, and longer tails
 - [wide-tables](wide-tables.md): File sizes and bounds of wide, sparse tables
 - [compaction-output-growth](compaction-output-growth.md): Why compaction's output grew in the soak
 - [checkpoint-erasure](checkpoint-erasure.md): Erasing dead metadata without copying the live metadata

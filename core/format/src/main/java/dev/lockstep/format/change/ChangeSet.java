@@ -1,11 +1,11 @@
 package dev.lockstep.format.change;
 
-import dev.lockstep.format.filter.PredicateCodec;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.common.ErrorCode;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.PredicateCodec;
 import dev.lockstep.format.proto.ChangeProtos;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.table.EncodedContents;
@@ -113,8 +113,7 @@ public record ChangeSet(List<Change> changes, ReadSet readSet, String message) {
           .setPendingEpoch(pendingBase == null ? 0 : pendingBase.epoch())
           .setPendingVersion(pendingBase == null ? 0 : pendingBase.version())
           .setTarget(read.target().toProto())
-          .addAllPredicates(
-              Lists.transform(read.predicates(), PredicateCodec::encodePredicate))
+          .addAllPredicates(Lists.transform(read.predicates(), PredicateCodec::encodePredicate))
           .setReadsWrittenKeys(read.readsWrittenKeys());
     }
     readSet.definitions().forEach(read -> proto.addDefinitionReads(read.toProto()));

@@ -1,10 +1,8 @@
 package dev.lockstep.format.change;
 
-import dev.lockstep.format.filter.PredicateCodec;
 import com.google.protobuf.ByteString;
-import dev.lockstep.format.Messages;
+import dev.lockstep.format.filter.PredicateCodec;
 import dev.lockstep.format.filter.RowPredicate;
-import dev.lockstep.format.proto.SchemaProtos;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
@@ -23,10 +21,7 @@ final class EncodedPredicates extends AbstractList<RowPredicate> implements Rand
   public RowPredicate get(int index) {
     List<RowPredicate> predicates = decoded;
     if (predicates == null) {
-      predicates =
-          encoded.stream()
-              .map(PredicateCodec::decodePredicate)
-              .toList();
+      predicates = encoded.stream().map(PredicateCodec::decodePredicate).toList();
       decoded = predicates;
     }
     return predicates.get(index);

@@ -1,9 +1,9 @@
 package dev.lockstep.format.table;
 
-import dev.lockstep.format.filter.PredicateCodec;
 import dev.lockstep.format.Messages;
 import dev.lockstep.format.filter.Bounds;
 import dev.lockstep.format.filter.Filter;
+import dev.lockstep.format.filter.PredicateCodec;
 import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.proto.TableProtos;
 import java.util.List;
@@ -88,7 +88,8 @@ public sealed interface EntryContent {
     switch (this) {
       case Rows(DataFile file) -> proto.setRows(file.toProto());
       case EqualityDelete(DataFile file) -> proto.setEqualityDelete(file.toProto());
-      case PredicateDelete(RowPredicate predicate) -> proto.setPredicateDelete(PredicateCodec.encodePredicate(predicate));
+      case PredicateDelete(RowPredicate predicate) ->
+          proto.setPredicateDelete(PredicateCodec.encodePredicate(predicate));
     }
     return proto.build();
   }

@@ -21,6 +21,7 @@ class PredicateCodecTest {
   }
 
   private static RowPredicate createPredicate(long value) {
-    return new RowPredicate(Filter.equalTo(1, Value.ofLong(value)), Map.of(1, ColumnType.of(TypeKind.BIGINT)));
+    return new RowPredicate(
+        Filter.equalTo(1, Value.ofLong(value)), Map.of(1, ColumnType.of(TypeKind.BIGINT)));
   }
 }
