@@ -28,6 +28,12 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 public final class SystemScheduler implements Scheduler {
   public static final Scheduler INSTANCE = new SystemScheduler();
 
+  /**
+   * With more, tasks overlap without a yield, which would only queue the caller behind long ones.
+   * See journal/cpu-headroom.md.
+   */
+  private static final int MAX_YIELDING_CARRIER_COUNT = 8;
+
   // An attempt id authorizes a client to renew and commit the attempt, so it must be unpredictable.
   private final RandomGenerator random = new SecureRandom();
 
@@ -87,7 +93,9 @@ public final class SystemScheduler implements Scheduler {
   @Override
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread moves to the end of the run queue.
   public void yieldToQueuedTasks() {
-    if (Thread.currentThread().isVirtual() && carriers.get().getQueuedVirtualThreadCount() > 0) {
+    if (Thread.currentThread().isVirtual()
+        && carriers.get().getParallelism() <= MAX_YIELDING_CARRIER_COUNT
+        && carriers.get().getQueuedVirtualThreadCount() > 0) {
       Thread.yield();
     }
   }
