@@ -75,6 +75,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 
 ## Query execution
 
+- [nested-columns](nested-columns.md): Structs, lists and maps as leaf columns
 - [query-binding](query-binding.md): Binding SQL to versions
 - [one-resolver](one-resolver.md): One component for names and rights
 - [cached-analysis](cached-analysis.md): One analysis for each shape of statement, and one list of rewrites

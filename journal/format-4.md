@@ -43,6 +43,6 @@ Rules for an addition:
 | Branches and reverts | Transactions | Built without row versions: [branches](branches.md) |
 | Archives of views | Materialized views | Built in format 6: [view-archives](view-archives.md) |
 | Shared file indexes, for clones and restores | Format and cleanup | Built: [shared-file-indexes](shared-file-indexes.md) |
-| Type tree | Nested types | Planned |
+| Type tree | Nested types | Built: [nested-columns](nested-columns.md) |
 
 A planned addition has no field or code yet.
