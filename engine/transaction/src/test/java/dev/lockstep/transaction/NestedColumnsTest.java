@@ -95,6 +95,8 @@ class NestedColumnsTest extends WarehouseTestBase {
         "SELECT id, unnest(codes), unnest(stops) FROM %s ORDER BY id",
         "SELECT id, stop.name, stop.waits FROM %s, unnest(stops) AS s(stop) ORDER BY id, stop.name",
         "SELECT arg_min(stops, id)[1], count(gps) FROM %s",
+        "SELECT gps.* FROM %s",
+        "SELECT list_contains(codes, NULL), list_contains(stops[1].waits, NULL), map_contains(sensors, NULL) FROM %s",
         "SELECT coalesce(t.gps, t.gps), t.sensors FROM range(6) AS r(i) LEFT JOIN %s AS t ON i = id ORDER BY i"
       })
   void runsInJavaAsInDuckDb(String sql) {
@@ -190,7 +192,7 @@ class NestedColumnsTest extends WarehouseTestBase {
   @Test
   void maintainsAViewOfFields() {
     String query =
-        "SELECT gps.lat, codes[1] AS code, count(sensors['x']) AS n FROM %s WHERE len(codes) > 0 GROUP BY ALL";
+        "SELECT gps.lat, codes[1] AS code, count(sensors['x']) AS n, count(stops) AS m FROM %s WHERE len(codes) > 0 GROUP BY ALL";
     warehouse.execute("CREATE MATERIALIZED VIEW fleet.v AS " + query.formatted(TRIPS));
     warehouse.execute("INSERT INTO fleet.trips FROM fleet.trips");
     compactTrips();

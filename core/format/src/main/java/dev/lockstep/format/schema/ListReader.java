@@ -1,8 +1,15 @@
 package dev.lockstep.format.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,20 +18,58 @@ public final class ListReader {
   private static final int NUMBER_BYTES = 1 + Long.BYTES;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private final ByteString bytes;
+  private final byte[] bytes;
   private final int end;
 
   /** The offset of the current element's tag. */
   private int offset;
 
   public ListReader(ByteString list) {
-    this(list, 0, list.size());
+    BackingArray backing = new BackingArray();
+    try {
+      UnsafeByteOperations.unsafeWriteTo(list, backing);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    boolean isWhole = backing.length == list.size();
+    this.bytes = isWhole ? backing.array : list.toByteArray();
+    this.offset = isWhole ? backing.offset : 0;
+    this.end = offset + list.size();
   }
 
-  public ListReader(ByteString bytes, int start, int end) {
+  public ListReader(byte[] bytes, int start, int end) {
     this.bytes = bytes;
     this.offset = start;
     this.end = end;
+  }
+
+  /** Takes the array of a ByteString, whose own methods read only single bytes. */
+  private static final class BackingArray extends ByteOutput {
+    private static final byte[] EMPTY = {};
+
+    byte[] array = EMPTY;
+    int offset;
+    int length;
+
+    @Override
+    public void writeLazy(byte[] value, int valueOffset, int valueLength) {
+      array = value;
+      offset = valueOffset;
+      length = valueLength;
+    }
+
+    // Any other ByteString is copied.
+    @Override
+    public void writeLazy(ByteBuffer value) {}
+
+    @Override
+    public void write(byte value) {}
+
+    @Override
+    public void write(byte[] value, int valueOffset, int valueLength) {}
+
+    @Override
+    public void write(ByteBuffer value) {}
   }
 
   public boolean hasElement() {
@@ -56,11 +101,7 @@ public final class ListReader {
   /** Moves to the first element that has the bytes {@code element}, and returns its index or -1. */
   public int findElement(byte[] element) {
     for (int index = 0; hasElement(); index++, skipElement()) {
-      int length = getEncodedLength() == element.length ? element.length : -1;
-      while (length > 0 && bytes.byteAt(offset + length - 1) == element[length - 1]) {
-        length--;
-      }
-      if (length == 0) {
+      if (Arrays.equals(bytes, offset, offset + getEncodedLength(), element, 0, element.length)) {
         return index;
       }
     }
@@ -68,19 +109,18 @@ public final class ListReader {
   }
 
   private int getEncodedLength() {
-    byte tag = bytes.byteAt(offset);
+    byte tag = bytes[offset];
     return tag == ListWriter.NULL
         ? 1
         : tag <= ListWriter.DOUBLE ? NUMBER_BYTES : HEADER_BYTES + getContentLength();
   }
 
   public boolean isNull() {
-    return bytes.byteAt(offset) == ListWriter.NULL;
+    return bytes[offset] == ListWriter.NULL;
   }
 
   public long getLong() {
-    return Integer.toUnsignedLong(readInt(offset + 1))
-        | (long) readInt(offset + HEADER_BYTES) << Integer.SIZE;
+    return (long) ListWriter.LONGS.get(bytes, offset + 1);
   }
 
   public double getDouble() {
@@ -93,14 +133,7 @@ public final class ListReader {
   }
 
   public int getContentLength() {
-    return readInt(offset + 1);
-  }
-
-  private int readInt(int start) {
-    return (bytes.byteAt(start) & 0xFF)
-        | (bytes.byteAt(start + 1) & 0xFF) << 8
-        | (bytes.byteAt(start + 2) & 0xFF) << 16
-        | bytes.byteAt(start + 3) << 24;
+    return (int) ListWriter.INTS.get(bytes, offset + 1);
   }
 
   /** Returns a reader of the current element, which is a list. */
@@ -120,22 +153,21 @@ public final class ListReader {
 
   /** Returns the current element in the form of a vector's values. A list stays encoded. */
   public @Nullable Object getValue(TypeKind kind) {
-    byte tag = bytes.byteAt(offset);
+    byte tag = bytes[offset];
     if (tag <= ListWriter.DOUBLE) {
       return tag == ListWriter.NULL
           ? null
           : tag == ListWriter.LONG ? (Object) getLong() : (Object) getDouble();
     }
-    ByteString content =
-        bytes.substring(getContentOffset(), getContentOffset() + getContentLength());
+    int start = getContentOffset();
     return switch (kind) {
-      case VARCHAR, JSON -> content.toStringUtf8();
-      case DECIMAL -> new BigInteger(content.toByteArray());
+      case VARCHAR, JSON -> new String(bytes, start, getContentLength(), UTF_8);
+      case DECIMAL -> new BigInteger(bytes, start, getContentLength());
       case UUID -> {
-        ByteBuffer halves = content.asReadOnlyByteBuffer();
+        ByteBuffer halves = ByteBuffer.wrap(bytes, start, getContentLength());
         yield new UUID(halves.getLong(), halves.getLong());
       }
-      default -> content;
+      default -> ByteString.copyFrom(bytes, start, getContentLength());
     };
   }
 }

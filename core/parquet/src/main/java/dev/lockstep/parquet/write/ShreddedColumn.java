@@ -3,8 +3,6 @@ package dev.lockstep.parquet.write;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.lockstep.format.schema.Column;
 import dev.lockstep.format.schema.ColumnType;
 import dev.lockstep.format.schema.ListReader;
@@ -73,7 +71,7 @@ final class ShreddedColumn {
   }
 
   private void shredRows() {
-    ByteString lists = UnsafeByteOperations.unsafeWrap(source.getBytes());
+    byte[] lists = source.getBytes();
     for (int row = 0, index = 0; row < source.getRowCount(); row++) {
       rowStarts[row] = levelCount;
       int parentEnd = parent == null ? row + 1 : parent.rowStarts[row + 1];

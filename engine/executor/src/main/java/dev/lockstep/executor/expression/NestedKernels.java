@@ -40,12 +40,9 @@ public final class NestedKernels {
           PACK, _ -> NestedKernels::packLeaves,
           LEAF, call -> createElementKernel(call, 1),
           ELEMENT, call -> createElementKernel(call, 0),
-          POSITION, _ -> new Search(/* returnsPosition= */ true),
-          CONTAINS, _ -> new Search(/* returnsPosition= */ false),
-          LENGTH,
-              _ ->
-                  Kernel.mapRows(
-                      values -> (long) new ListReader((ByteString) values[0]).countElements()),
+          POSITION, call -> new Search(call, /* returnsPosition= */ true),
+          CONTAINS, call -> new Search(call, /* returnsPosition= */ false),
+          LENGTH, _ -> NestedKernels::countElements,
           ALIGN, _ -> NestedKernels::alignLists);
 
   private NestedKernels() {}
@@ -66,6 +63,15 @@ public final class NestedKernels {
         leaves.add(input.getValue(row));
       }
       result.setValue(row, NestedValues.packLeaves(leaves));
+    }
+  }
+
+  private static void countElements(Vector[] inputs, Vector result, int rowCount) {
+    Object[] lists = inputs[0].getObjects();
+    long[] output = result.getLongs();
+    for (int row = 0; row < rowCount; row++) {
+      output[row] =
+          result.isNull(row) ? 0 : new ListReader((ByteString) lists[row]).countElements();
     }
   }
 
@@ -122,6 +128,7 @@ public final class NestedKernels {
   @SuppressWarnings("ReferenceEquality")
   private static final class Search implements Kernel {
     private final boolean returnsPosition;
+    private final boolean isConstant;
     private @Nullable Object list;
     private @Nullable Object value;
     private byte[] encoded = {};
@@ -131,7 +138,8 @@ public final class NestedKernels {
 
     private int position;
 
-    Search(boolean returnsPosition) {
+    Search(Call call, boolean returnsPosition) {
+      this.isConstant = call.arguments().getLast() instanceof Expression.Constant;
       this.returnsPosition = returnsPosition;
     }
 
@@ -143,7 +151,7 @@ public final class NestedKernels {
         if (result.isNull(row)) {
           continue;
         }
-        Object next = requireNonNull(inputs[1].getValue(row));
+        Object next = isConstant && value != null ? value : requireNonNull(inputs[1].getValue(row));
         if (next != value && !next.equals(value)) {
           value = next;
           list = null;

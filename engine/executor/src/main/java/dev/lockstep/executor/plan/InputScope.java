@@ -8,6 +8,7 @@ import com.google.common.base.Enums;
 import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.Constant;
 import dev.lockstep.executor.expression.ExpressionReader;
+import dev.lockstep.executor.expression.NestedCalls;
 import dev.lockstep.executor.expression.UnsupportedPlanException;
 import dev.lockstep.executor.expression.ValueType;
 import dev.lockstep.executor.expression.ValueType.Kind;
@@ -103,6 +104,11 @@ record InputScope(List<ValueType> types) {
       JsonNode node, boolean distinct, JsonNode filter, JsonNode orders) {
     String name = ExpressionReader.getFunctionName(node).replace("count_star", "count");
     List<Expression> arguments = readExpressions(node.path("children"));
+    if (name.equals("count") && !distinct) {
+      // The first leaf of a nested value is NULL where that is.
+      arguments =
+          Expressions.rewriteAll(arguments, value -> NestedCalls.listLeaves(value).getFirst());
+    }
     JsonNode data = node.path("function_data");
     Constant option = null;
     if (data.has("separator")) {

@@ -26,7 +26,12 @@ public final class ColumnUsage {
       if (path.size() == 1) {
         wholeRowAliases.add(path.getFirst()); // A table's alias denotes its row as a struct.
       }
-      wholeRowAliases.add(Identifiers.normalize(Ast.getText(node, "relation_name")));
+      // The qualifier of a star is a table's alias, or a struct column.
+      String qualifier = Identifiers.normalize(Ast.getText(node, "relation_name"));
+      wholeRowAliases.add(qualifier);
+      if (!qualifier.isEmpty()) {
+        names.add(qualifier);
+      }
       node.path("using_columns").forEach(name -> names.add(Identifiers.normalize(name.asText())));
       if (Ast.hasClass(node, "FUNCTION") && node.path("qualified_name").path("path").size() > 1) {
         readsAllColumns = true; // A method call, as in name.lower().
