@@ -57,6 +57,10 @@ public final class ColumnMatcher {
     return Lists.transform(schema.declaredColumns(), Column::name);
   }
 
+  public boolean skipsUnknown() {
+    return skipsUnknown;
+  }
+
   public boolean hasColumn(String name) {
     return findIndex(name) != null;
   }

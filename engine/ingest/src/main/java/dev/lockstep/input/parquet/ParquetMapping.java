@@ -37,7 +37,8 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
         matcher.getColumns(ImpliedColumn.appendNames(names, implied));
     boolean isNested =
         footer.hasNestedColumns() || columns.values().stream().anyMatch(Column::isNested);
-    return new ParquetMapping(isNested ? mapLeaves(footer, columns) : columns, implied);
+    return new ParquetMapping(
+        isNested ? mapLeaves(footer, columns, matcher.skipsUnknown()) : columns, implied);
   }
 
   /**
@@ -46,7 +47,7 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
    * @throws InvalidInputException if the values must be read row by row
    */
   private static ImmutableMap<Integer, Column> mapLeaves(
-      ParquetFooter footer, Map<Integer, Column> declared) {
+      ParquetFooter footer, Map<Integer, Column> declared, boolean skipsUnknown) {
     int fieldCount = footer.getColumnNames().size();
     List<Column> leaves = new ArrayList<>();
     declared.forEach(
@@ -60,6 +61,9 @@ record ParquetMapping(ImmutableMap<Integer, Column> columns, List<ImpliedColumn>
           leaves.stream()
               .filter(leaf -> Ascii.equalsIgnoreCase(leaf.name(), source.getName()))
               .toList();
+      if (matches.isEmpty() && skipsUnknown) {
+        continue;
+      }
       checkByColumn(matches.size() == 1 && source.canBeReadAs(matches.getFirst()));
       leaves.remove(matches.getFirst());
       columns.put(index, matches.getFirst());
