@@ -115,6 +115,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [change-feed](change-feed.md): Routing, the change feed and file push
 - [following](following.md): A replica's cost of following commits
 - [resident-tables](resident-tables.md): Recent rows outside the heap, which ignore compaction
+- [resident-views](resident-views.md): Groups of views and aggregates of minutes that follow commits
 - [shards](shards.md): Ranges of a dataset's key on small nodes
 - [replicas](replicas.md): How many replicas a dataset gets
 - [cold-start-capacity](cold-start-capacity.md): The load that 32 cores hold from a cold start

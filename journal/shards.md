@@ -1,7 +1,7 @@
 # Shards
 
 The busiest dataset of `telemetry` gets 600,000 rows and 140 queries a second. With [resident tables](resident-tables.md), each replica still received and held all of it, which one core with 4 GiB cannot do.
-The target is 12 such nodes with a p99 of 50 ms, and at most 3 bytes received for each byte ingested. **It has not been met.**
+The target is 12 such nodes with a p99 of 50 ms, and at most 3 bytes received for each byte ingested. This entry did not meet it; [resident views](resident-views.md) continue it.
 
 ## Decisions
 
@@ -75,6 +75,16 @@ Together they received 39 MB/s of files and 11 of metadata, and fetched 54. Stat
 
 **Neither keyed table of `telemetry` is divided.** Their primary keys, the vehicle and the session, lack the customer. So every node receives and indexes all their rows, however many shards there are.
 
+## Three hundred nodes
+
+`LargePlacementTest` plans 60 datasets with the skew of `telemetry` on 300 one-core nodes. It showed two faults, both of which doubled a node's rows while about 100 nodes were idle:
+
+- A new shard could go to an owner of a dataset that was not divided yet, and which kept that owner for its own first shard. New shards now avoid such nodes.
+- Whole datasets kept the owners that hashing gave them at the start, even beside a shard. One now moves to an idle node if others take over 2% of its owner, and a full shard counts as a tenth of a core.
+
+A full shard also keeps one slow core a third busy, so while most of at least 32 small nodes would be idle, shards have down to half the size and owners are added at 10% instead of 30%.
+That stops at eight shards, because each adds an entry to every commit. The simulation then uses 226 nodes instead of 203, none for more than one shard's rows. No cluster has compared the two.
+
 ## Tests
 
 - `RandomResidentTest.matchesFilesInShard` changes a node's keys at random between commits and scans, and compares each scan with the files.
@@ -98,7 +108,6 @@ Of eight planted bugs, `matchesFilesInShard` caught six:
 ## Left to do
 
 - Divide tables whose primary key lacks the shard key. A shard would still need the keys of all upserts, but could look them up in its own rows and drop the rest. Under `LATEST BY`, it must also know which row wins elsewhere.
-- Aggregates of the whole dataset read all their resident rows each time. Cached results for closed minutes would remove most of that work.
 - A shard that gains keys or an earlier floor loads everything again, not only what it lacks.
 - The feed sends every shard the whole metadata of each commit, and the shard decodes it. Entries of other shards could stay encoded.
 - Files from SQL statements, Parquet uploads and clients are not sliced.

@@ -14,6 +14,7 @@ COUNTER_NAMES = [
     "recent_key_lookups",
     "adoption_steps",
     "resident_scans",
+    "resident_view_scans",
     "shard_scans",
     "fragments",
     "shard_fragments",

@@ -17,10 +17,16 @@ final class PrimaryKeyIndex {
   private static final int ROW_BITS = Integer.numberOfTrailingZeros(Runs.MAX_ROW_COUNT);
   private static final int MIN_CAPACITY = 8;
 
+  /** A removal reads to the end of its cluster. */
+  private static final int PREFETCHED_SLOT_COUNT = 4;
+
   private final NativeMemory memory;
   private long slots;
   private int capacity;
   private int size;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private long prefetchedSum;
 
   PrimaryKeyIndex(NativeMemory memory) {
     this.memory = memory;
@@ -54,6 +60,15 @@ final class PrimaryKeyIndex {
   private void setSlot(int slot, int hash, long location) {
     writeLong(getAddress(slot), location);
     writeInt(getAddress(slot) + Long.BYTES, hash);
+  }
+
+  /** Loads the first slots of {@code hashes} together, so that their cache misses overlap. */
+  void prefetchSlots(long[] hashes, int count) {
+    long sum = 0;
+    for (int row = 0; size > 0 && row < count; row++) {
+      sum += getLocation((int) hashes[row]) + getHash((int) hashes[row] + PREFETCHED_SLOT_COUNT);
+    }
+    prefetchedSum = sum;
   }
 
   /** Returns the slot of the row that has the key of {@code row}, or {@link #NO_SLOT}. */

@@ -242,6 +242,10 @@ final class ResidentRows {
     omitOtherKeys(buffer, numbers);
     grouper.groupRows(buffer.getRowCount(), this::getOrCreatePartition);
     RunCompactor compactor = createCompactor(workspace);
+    if (sharedKeyIndex != null) {
+      sharedKeyIndex.prefetchSlots(
+          buffer.getCodes(layout.getKeyHashColumn()), buffer.getRowCount());
+    }
     for (int group = 0; group < grouper.getPartitions().size(); group++) {
       Partition partition = grouper.getPartitions().get(group);
       int start = grouper.getStart(group);

@@ -35,8 +35,8 @@ final class TableDemand {
   /** The scan rate is a moving average over about this many ticks. */
   private static final int RATE_TICK_COUNT = 60;
 
-  /** So many recent scans are rarely one statement. */
-  private static final int MIN_AWAITING_SCAN_COUNT = 3;
+  /** Three scans within about 10 s, which are rarely one statement. */
+  private static final double MIN_AWAITING_SCAN_COUNT = 2.7;
 
   /** See {@link #isScannedOften}. */
   private static final int MIN_FREQUENT_SCAN_COUNT = 5;

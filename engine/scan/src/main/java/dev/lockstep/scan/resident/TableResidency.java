@@ -69,7 +69,7 @@ final class TableResidency {
   /** The scans of a smaller table are cheap enough to run beside its load. */
   private static final long MIN_LARGE_ROW_COUNT = 1 << 21;
 
-  /** With this many uncompacted files, the scans of any table are costly. */
+  /** With this many uncompacted files, the scans of any table cost as much as a keyed one's. */
   private static final int MIN_AWAITED_BACKLOG = 32;
 
   private final ResidentEnvironment environment;
@@ -363,7 +363,9 @@ final class TableResidency {
   boolean isLoadAwaited(Table table) {
     return !environment.limits().isEager()
         && environment.assignments().isSharded(table.getName())
-        && (table.getBacklog() >= MIN_AWAITED_BACKLOG || isLarge(table));
+        && (table.getBacklog() >= MIN_AWAITED_BACKLOG
+            || isLarge(table)
+            || table.getSchema().hasPrimaryKey());
   }
 
   static boolean isLarge(Table table) {

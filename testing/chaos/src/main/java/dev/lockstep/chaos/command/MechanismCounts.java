@@ -23,6 +23,7 @@ final class MechanismCounts {
           "deletion_vectors",
           "hashed_reads",
           "resident_scans",
+          "resident_view_scans",
           "fragments",
           "shard_scans",
           "shard_loads",
