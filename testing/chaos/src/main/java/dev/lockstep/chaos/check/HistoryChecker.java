@@ -61,6 +61,7 @@ public final class HistoryChecker {
               case Audit.ROW_EXPIRY -> Promise.ROW_EXPIRY;
               case Audit.STREAM_POSITION -> Promise.STREAM_POSITION;
               case Audit.CLONE_CONTENTS -> Promise.CLONE_CONTENTS;
+              case Audit.BRANCH_CONTENTS -> Promise.BRANCH_CONTENTS;
               case Audit.MERGED_HISTORY -> Promise.SNAPSHOT_CONTENTS;
               case Audit.MECHANISMS -> Promise.COMPLETE_HISTORY;
               default -> Promise.CLUSTER_HEALTH;

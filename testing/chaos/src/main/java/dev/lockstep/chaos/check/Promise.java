@@ -16,6 +16,9 @@ public enum Promise {
   STREAM_POSITION,
   /** A clone keeps the rows that its source had at the cloned version. */
   CLONE_CONTENTS,
+
+  /** A branch is isolated until it is published, and neither that nor a revert loses a row. */
+  BRANCH_CONTENTS,
   /** P3: an exact version, pin or tag reads the version that it names. */
   SELECTED_VERSION,
   /** P4: a timestamp selects the same version in every request. */

@@ -77,6 +77,7 @@ public sealed interface Event {
     public static final String ROW_EXPIRY = "row expiry";
     public static final String STREAM_POSITION = "stream position";
     public static final String CLONE_CONTENTS = "clone contents";
+    public static final String BRANCH_CONTENTS = "branch contents";
     public static final String MERGED_HISTORY = "merged history";
     public static final String MECHANISMS = "mechanisms";
   }

@@ -55,6 +55,8 @@ public final class Recorder implements AutoCloseable {
   private static final double HISTORY_DAYS_PER_SECOND = 0.7;
   private static final double HISTORY_READS_PER_SECOND = 3;
   private static final double CLONES_PER_SECOND = 0.1;
+  private static final double LATE_APPENDS_PER_SECOND = 1.5;
+  private static final double BRANCHES_PER_SECOND = 0.25;
   private static final double LARGE_COMMIT_SHARE = 0.01;
 
   private final RecorderConfig config;
@@ -69,6 +71,7 @@ public final class Recorder implements AutoCloseable {
   private final ExpiryClient expiryClient;
   private final StreamClient streamClient;
   private final HistoryClient historyClient;
+  private final BranchClient branchClient;
   private final List<Tenant> tenants = new ArrayList<>();
   private final SplittableRandom rootRandom;
   private final CountDownLatch stopped = new CountDownLatch(1);
@@ -88,6 +91,7 @@ public final class Recorder implements AutoCloseable {
     this.expiryClient = new ExpiryClient(session);
     this.streamClient = new StreamClient(session);
     this.historyClient = new HistoryClient(session);
+    this.branchClient = new BranchClient(session, stopped);
     this.rootRandom = new SplittableRandom(config.seed() * 31 + config.recorderName().hashCode());
   }
 
@@ -140,6 +144,9 @@ public final class Recorder implements AutoCloseable {
     streamClient.createTables(rootRandom);
     startStream(STREAM_WRITES_PER_SECOND, streamClient::consumeAndRead);
     startStream(CLONES_PER_SECOND, streamClient::cloneTable);
+    branchClient.createTable(rootRandom);
+    startStream(LATE_APPENDS_PER_SECOND, branchClient::appendAndRead);
+    startStream(BRANCHES_PER_SECOND, branchClient::correctBucket);
     VersionHolder holder = new VersionHolder(session, reader, stopped);
     startStream(config.commitsPerSecond(), this::runWriter);
     startStream(config.readsPerSecond(), reader::readRandomPage);
@@ -170,6 +177,7 @@ public final class Recorder implements AutoCloseable {
     expiryClient.auditReads(rootRandom);
     streamClient.auditReads(rootRandom);
     historyClient.auditReads();
+    branchClient.auditReads(rootRandom);
   }
 
   /**

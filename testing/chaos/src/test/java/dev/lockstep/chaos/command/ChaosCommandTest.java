@@ -34,7 +34,8 @@ final class ChaosCommandTest {
         .containsPattern("ROW_POLICY +ok")
         .containsPattern("ROW_EXPIRY +ok")
         .containsPattern("STREAM_POSITION +ok")
-        .containsPattern("CLONE_CONTENTS +ok");
+        .containsPattern("CLONE_CONTENTS +ok")
+        .containsPattern("BRANCH_CONTENTS +ok");
 
     // The same history fails once the cluster appears to have forgotten its outcomes.
     Path doctored = directory.resolve("doctored.jsonl");
