@@ -165,8 +165,7 @@ def check_later_maintenance(cluster: LocalCluster) -> None:
     """Merges new days with the old tiers, and lets cleanup delete all that the clones lack."""
     cluster.run_command("retention", "set", "10s")
     load_days(cluster, range(DAY_COUNT, 2 * DAY_COUNT))
-    wait_for_counters(cluster, 2 * DAY_COUNT, "tier_merges", "adoption_steps")
-    cluster.run_command("gc")
+    wait_for_counters(cluster, 2 * DAY_COUNT, "tier_merges", "adoption_steps", "deleted_objects")
     cluster.fetch_text(cluster.list_processes("node")[0], "/v1/cache/clear", b"")
     for tenant in range(TENANT_COUNT):
         check_history(cluster, tenant, 2 * DAY_COUNT)
