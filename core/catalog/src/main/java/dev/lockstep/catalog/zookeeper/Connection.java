@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.apache.zookeeper.AddWatchMode;
@@ -34,6 +37,20 @@ final class Connection {
   static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(1500);
 
   private static final byte[] NO_DATA = {};
+
+  /**
+   * Makes all calls of ZooKeeper's client, in order. Its socket thread shares monitors with the
+   * callers, and would wait behind a virtual thread for as long as that waits for a carrier. See
+   * journal/bugs/catalog-client-waits-for-carriers.md.
+   */
+  private static final Executor SENDER =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          NANOSECONDS,
+          new LinkedTransferQueue<>(),
+          Thread.ofPlatform().name("catalog-sender").daemon().factory());
 
   private final CompletableFuture<Exception> failure = new CompletableFuture<>();
   private final Set<CompletableFuture<?>> pendingResponses = ConcurrentHashMap.newKeySet();
@@ -95,65 +112,86 @@ final class Connection {
 
   CompletableFuture<Optional<byte[]>> getData(String znode) {
     CompletableFuture<Optional<byte[]>> response = newResponse();
-    handle.getData(
-        znode,
-        false,
-        (code, _, _, data, _) ->
-            complete(response, code, Code.NONODE, () -> Optional.ofNullable(data)),
-        null);
+    sendRequest(
+        () ->
+            handle.getData(
+                znode,
+                false,
+                (code, _, _, data, _) ->
+                    complete(response, code, Code.NONODE, () -> Optional.ofNullable(data)),
+                null));
     return response;
   }
 
   /** Returns the names of the children of {@code znode}, or none if it does not exist. */
   CompletableFuture<List<String>> getChildren(String znode) {
     CompletableFuture<List<String>> response = newResponse();
-    handle.getChildren(
-        znode,
-        false,
-        (code, _, _, children) ->
-            complete(response, code, Code.NONODE, () -> children == null ? List.of() : children),
-        null);
+    sendRequest(
+        () ->
+            handle.getChildren(
+                znode,
+                false,
+                (code, _, _, children) ->
+                    complete(
+                        response, code, Code.NONODE, () -> children == null ? List.of() : children),
+                null));
     return response;
   }
 
   /** Returns the ACL of {@code znode}, or an empty one if it does not exist. */
   CompletableFuture<List<ACL>> getAcl(String znode) {
     CompletableFuture<List<ACL>> response = newResponse();
-    handle.getACL(
-        znode,
-        null,
-        (code, _, _, acl, _) ->
-            complete(response, code, Code.NONODE, () -> acl == null ? List.of() : acl),
-        null);
+    sendRequest(
+        () ->
+            handle.getACL(
+                znode,
+                null,
+                (code, _, _, acl, _) ->
+                    complete(response, code, Code.NONODE, () -> acl == null ? List.of() : acl),
+                null));
     return response;
   }
 
   /** Replaces the ACL of {@code znode}, if it exists. */
   CompletableFuture<Boolean> setAcl(String znode, List<ACL> acl) {
     CompletableFuture<Boolean> response = newResponse();
-    handle.setACL(
-        znode, acl, -1, (code, _, _, _) -> complete(response, code, Code.NONODE, () -> true), null);
+    sendRequest(
+        () ->
+            handle.setACL(
+                znode,
+                acl,
+                -1,
+                (code, _, _, _) -> complete(response, code, Code.NONODE, () -> true),
+                null));
     return response;
   }
 
   /** Commits a write through the quorum. Later reads on this connection are at least that new. */
   CompletableFuture<Boolean> writeBarrier(String znode) {
     CompletableFuture<Boolean> response = newResponse();
-    handle.setData(
-        znode, NO_DATA, -1, (code, _, _, _) -> complete(response, code, Code.OK, () -> true), null);
+    sendRequest(
+        () ->
+            handle.setData(
+                znode,
+                NO_DATA,
+                -1,
+                (code, _, _, _) -> complete(response, code, Code.OK, () -> true),
+                null));
     return response;
   }
 
   CompletableFuture<List<OpResult>> multi(List<Op> ops) {
     CompletableFuture<List<OpResult>> response = newResponse();
-    handle.multi(
-        ops,
-        (code, _, _, results) -> {
-          // A failed condition has a result for each operation; a lost connection has none.
-          boolean answered = results != null && !isSessionFailure(Code.get(code));
-          complete(response, answered ? Code.OK.intValue() : code, Code.OK, () -> results);
-        },
-        null);
+    sendRequest(
+        () ->
+            handle.multi(
+                ops,
+                (code, _, _, results) -> {
+                  // A failed condition has a result for each operation; a lost connection has none.
+                  boolean answered = results != null && !isSessionFailure(Code.get(code));
+                  complete(response, answered ? Code.OK.intValue() : code, Code.OK, () -> results);
+                },
+                null));
     return response;
   }
 
@@ -166,31 +204,36 @@ final class Connection {
       return;
     }
     createIfAbsent(ZnodeLayout.getParentZnode(znode), acl);
-    handle.create(
-        znode,
-        NO_DATA,
-        acl,
-        CreateMode.PERSISTENT,
-        (code, _, _, _) -> {
-          if (code == Code.OK.intValue() || code == Code.NODEEXISTS.intValue()) {
-            existingZnodes.add(znode);
-          }
-        },
-        null);
+    sendRequest(
+        () ->
+            handle.create(
+                znode,
+                NO_DATA,
+                acl,
+                CreateMode.PERSISTENT,
+                (code, _, _, _) -> {
+                  if (code == Code.OK.intValue() || code == Code.NODEEXISTS.intValue()) {
+                    existingZnodes.add(znode);
+                  }
+                },
+                null));
   }
 
   /** Runs {@code listener} on each change at or below {@code znode}, and once it is installed. */
   void addWatch(String znode, Runnable listener) {
-    handle.addWatch(
-        znode,
-        _ -> listener.run(),
-        AddWatchMode.PERSISTENT_RECURSIVE,
-        (_, _, _) -> listener.run(),
-        null);
+    sendRequest(
+        () ->
+            handle.addWatch(
+                znode,
+                _ -> listener.run(),
+                AddWatchMode.PERSISTENT_RECURSIVE,
+                (_, _, _) -> listener.run(),
+                null));
   }
 
   void removeWatch(String znode) {
-    handle.removeAllWatches(znode, Watcher.WatcherType.Any, true, (_, _, _) -> {}, null);
+    sendRequest(
+        () -> handle.removeAllWatches(znode, Watcher.WatcherType.Any, true, (_, _, _) -> {}, null));
   }
 
   /** Blocks until this connection fails, and returns the cause. */
@@ -220,6 +263,17 @@ final class Connection {
   /** Ends the session. If the server does not answer in time, the session expires instead. */
   void closeSession() throws InterruptedException {
     handle.close();
+  }
+
+  private void sendRequest(Runnable request) {
+    SENDER.execute(
+        () -> {
+          try {
+            request.run();
+          } catch (RuntimeException e) {
+            fail(e);
+          }
+        });
   }
 
   private <T> CompletableFuture<T> newResponse() {

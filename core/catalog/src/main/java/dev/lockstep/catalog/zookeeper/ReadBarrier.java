@@ -1,5 +1,6 @@
 package dev.lockstep.catalog.zookeeper;
 
+import dev.lockstep.common.BargingLock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,10 @@ final class ReadBarrier {
   private final Connection connection;
   private final ZnodeLayout layout;
 
-  // Guarded by this. Equal requests of one batch share one ZooKeeper read.
+  /** The client's event thread takes it too, and must not queue behind a virtual thread. */
+  private final BargingLock lock = new BargingLock();
+
+  // Guarded by lock. Equal requests of one batch share one ZooKeeper read.
   private Map<ReadRequest<?>, PendingRead<?>> nextBatch = new HashMap<>();
   private boolean barrierInFlight;
 
@@ -31,7 +35,7 @@ final class ReadBarrier {
   <T> CompletableFuture<T> submitRead(ReadRequest<T> request) {
     PendingRead<?> read;
     boolean idle;
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       read =
           nextBatch.computeIfAbsent(
               request, _ -> new PendingRead<>(request, new CompletableFuture<>()));
@@ -46,7 +50,7 @@ final class ReadBarrier {
 
   private void sendNextBatch() {
     Map<ReadRequest<?>, PendingRead<?>> batch;
-    synchronized (this) {
+    try (var _ = lock.acquireLock()) {
       if (nextBatch.isEmpty()) {
         barrierInFlight = false;
         return;

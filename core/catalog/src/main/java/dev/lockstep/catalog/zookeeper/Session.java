@@ -63,11 +63,11 @@ final class Session {
   private boolean replacementPending;
   private int consecutiveTimeoutCount;
 
-  // Guarded by this.
-  private @Nullable Connection connection;
+  // Guarded by this. Requests read the volatile ones without it, so that they form no convoy.
+  private volatile @Nullable Connection connection;
   private String lastFailure = "not connected yet";
-  private long connectionCount;
-  private boolean closed;
+  private volatile long connectionCount;
+  private volatile boolean closed;
 
   Session(
       ZooKeeperCatalogConfig config,
@@ -93,7 +93,14 @@ final class Session {
   }
 
   /** Returns a connection that has not failed, waiting for one until {@code deadlineNanos}. */
-  synchronized Connection awaitConnection(long deadlineNanos)
+  Connection awaitConnection(long deadlineNanos) throws TimeoutException, InterruptedException {
+    Connection current = connection;
+    return current != null && !current.hasFailed() && !closed
+        ? current
+        : awaitNewConnection(deadlineNanos);
+  }
+
+  private synchronized Connection awaitNewConnection(long deadlineNanos)
       throws TimeoutException, InterruptedException {
     while (connection == null || connection.hasFailed() || closed) {
       long remainingNanos = deadlineNanos - clock.getNanos();
@@ -105,7 +112,7 @@ final class Session {
     return connection;
   }
 
-  synchronized long getConnectionCount() {
+  long getConnectionCount() {
     return connectionCount;
   }
 
@@ -186,8 +193,9 @@ final class Session {
 
   private void publishConnection(Connection candidate) {
     synchronized (this) {
+      // In this order, because no request may use the connection under the previous count.
+      connectionCount = connectionCount + 1;
       connection = candidate;
-      connectionCount++;
       notifyAll();
     }
     if (replacementPending) {
