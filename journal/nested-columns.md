@@ -32,7 +32,7 @@ since each leaf carries its own. The presence of a struct can never be dropped, 
 - **DuckDB.** Its driver cannot write list vectors, so lists travel as JSON, and `NestedSql` builds and splits structs and maps. Plans are made on stubs with the real nested types.
 - **The executor.** `NestedCalls` rewrites each function as one of leaves, and `LeafExpansion` replaces each nested column of each node with its leaves.
   After that, `gps.lat` is a column, and pruning, materialized views and fragments need no case for it. Comparisons, keys and sorts of whole values go to DuckDB, because the encoding has another order.
-- **`FROM t, unnest(list)`.** DuckDB plans it as a join of `t` with its own distinct row numbers. `LateralUnnest` recognizes that shape, and unnests the rows directly.
+- **`FROM t, unnest(list)`.** DuckDB plans it, and `x = ANY (list)`, as a join of `t` with its own distinct lists. `LateralUnnest` recognizes that shape, and unnests the rows directly.
 
 DuckDB's cast between structs drops unknown fields, and rounds elements. `NestedCasts` therefore casts an assigned value to the same shape with text leaves and back, and refuses a difference.
 
@@ -49,5 +49,5 @@ To follow.
 ## Not done
 
 - A fallback to DuckDB gets a nested column through the node, on one thread, and with all of its leaves.
-- `cardinality`, `= ANY (list)`, `LEFT JOIN unnest` and all constructors of nested values run in DuckDB.
+- `cardinality` of a map, `@>`, `LEFT JOIN unnest` and all constructors of nested values run in DuckDB.
 - A subscript with a constant key could be cached as a scalar column. That would give a scan of all rows of a map the speed of a flat column too.

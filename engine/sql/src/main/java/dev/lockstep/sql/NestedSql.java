@@ -104,7 +104,10 @@ public final class NestedSql {
       }
       List<Column> children = LeafColumns.listChildren(leaves, leaf);
       if (leaf.role() == Column.Role.MAP_KEY) {
-        return "map(%s, %s)".formatted(value, renderLoop(value, children.getFirst(), depth));
+        Column child = children.getFirst();
+        // Padding costs less than a loop.
+        String entries = child.role() == Column.Role.VALUE ? "list_resize(coalesce(%s, []), len(%s))".formatted(renderField(child, depth), value) : renderLoop(value, child, depth);
+        return "map(%s, %s)".formatted(value, entries);
       }
       return children.stream()
           .map(child -> Identifiers.quote(names.apply(child)) + " := " + renderField(child, depth))
@@ -182,9 +185,10 @@ public final class NestedSql {
       return loop.formatted(value, renderLeaf(path, "_e" + depth, depth + 1));
     }
     if (field.role() == Column.Role.MAP_KEY) {
-      return rest.isEmpty()
-          ? "map_keys(" + value + ")"
-          : loop.formatted("map_values(" + value + ")", renderLeaf(rest, "_e" + depth, depth + 1));
+      if (rest.isEmpty() || rest.getFirst().role() == Column.Role.VALUE) {
+        return (rest.isEmpty() ? "map_keys(" : "map_values(") + value + ")";
+      }
+      return loop.formatted("map_values(" + value + ")", renderLeaf(rest, "_e" + depth, depth + 1));
     }
     return rest.isEmpty()
         ? "CASE WHEN " + value + " IS NOT NULL THEN true END"

@@ -96,6 +96,8 @@ class NestedColumnsTest extends WarehouseTestBase {
         "SELECT id, stop.name, stop.waits FROM %s, unnest(stops) AS s(stop) ORDER BY id, stop.name",
         "SELECT arg_min(stops, id)[1], count(gps) FROM %s",
         "SELECT gps.* FROM %s",
+        "SELECT id, 'a' = ANY (codes), 'b' = ANY (codes), NULL::VARCHAR = ANY (codes) FROM %s",
+        "SELECT id, code FROM %s, LATERAL (SELECT upper(unnest(codes)) AS code)",
         "SELECT list_contains(codes, NULL), list_contains(stops[1].waits, NULL), map_contains(sensors, NULL) FROM %s",
         "SELECT coalesce(t.gps, t.gps), t.sensors FROM range(6) AS r(i) LEFT JOIN %s AS t ON i = id ORDER BY i"
       })

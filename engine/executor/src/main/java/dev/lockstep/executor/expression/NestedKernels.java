@@ -1,4 +1,5 @@
 package dev.lockstep.executor.expression;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +31,7 @@ public final class NestedKernels {
 
   static final String POSITION = "nested_position";
   static final String CONTAINS = "nested_contains";
+  static final String EQUALS_ANY = "nested_equals_any";
   static final String LENGTH = "nested_length";
 
   /** The second list, or if that is NULL, a NULL for each element of the first. */
@@ -40,8 +42,9 @@ public final class NestedKernels {
           PACK, _ -> NestedKernels::packLeaves,
           LEAF, call -> createElementKernel(call, 1),
           ELEMENT, call -> createElementKernel(call, 0),
-          POSITION, call -> new Search(call, /* returnsPosition= */ true),
-          CONTAINS, call -> new Search(call, /* returnsPosition= */ false),
+          POSITION, Search::new,
+          CONTAINS, NestedKernels::createContainsKernel,
+          EQUALS_ANY, NestedKernels::createAnyKernel,
           LENGTH, _ -> NestedKernels::countElements,
           ALIGN, _ -> NestedKernels::alignLists);
 
@@ -64,6 +67,40 @@ public final class NestedKernels {
       }
       result.setValue(row, NestedValues.packLeaves(leaves));
     }
+  }
+
+  /** As in DuckDB, an empty list does not even contain NULL. */
+  private static Kernel createContainsKernel(Call call) {
+    Search search = new Search(call);
+    return (inputs, result, rowCount) -> {
+      search.apply(inputs, result, rowCount);
+      long[] output = result.getLongs();
+      for (int row = 0; row < rowCount; row++) {
+        if (!result.isNull(row)) {
+          output[row] = Long.signum(output[row]);
+        } else if (ByteString.EMPTY.equals(inputs[0].getValue(row))) {
+          result.setValue(row, 0L);
+        }
+      }
+    };
+  }
+
+  private static Kernel createAnyKernel(Call call) {
+    Kernel contains = createContainsKernel(call);
+    ListWriter writer = new ListWriter();
+    writer.addNull();
+    byte[] nullElement = writer.toByteArray();
+    return (inputs, result, rowCount) -> {
+      contains.apply(inputs, result, rowCount);
+      long[] output = result.getLongs();
+      for (int row = 0; row < rowCount; row++) {
+        if (!(inputs[0].getValue(row) instanceof ByteString list)) {
+          result.setValue(row, 0L);
+        } else if (output[row] == 0 && new ListReader(list).findElement(nullElement) >= 0) {
+          result.setNull(row);
+        }
+      }
+    };
   }
 
   private static void countElements(Vector[] inputs, Vector result, int rowCount) {
@@ -124,10 +161,10 @@ public final class NestedKernels {
     }
   }
 
-  /** Rows of a dictionary share their objects, so identity finds most repetitions. */
+  /** Finds the position of a value, from 1, or 0. Rows of a dictionary share their objects, so identity finds most repetitions. */
   @SuppressWarnings("ReferenceEquality")
   private static final class Search implements Kernel {
-    private final boolean returnsPosition;
+    
     private final boolean isConstant;
     private @Nullable Object list;
     private @Nullable Object value;
@@ -138,9 +175,9 @@ public final class NestedKernels {
 
     private int position;
 
-    Search(Call call, boolean returnsPosition) {
+    Search(Call call) {
       this.isConstant = call.arguments().getLast() instanceof Expression.Constant;
-      this.returnsPosition = returnsPosition;
+      
     }
 
     @Override
@@ -168,8 +205,7 @@ public final class NestedKernels {
             position = 1 + new ListReader((ByteString) lists[row]).findElement(alternative);
           }
         }
-        // No element has the index 0.
-        output[row] = returnsPosition ? position : Integer.signum(position);
+        output[row] = position;
       }
     }
   }

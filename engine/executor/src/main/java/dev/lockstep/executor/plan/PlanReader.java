@@ -109,7 +109,7 @@ final class PlanReader {
       case "WINDOW" -> readWindow(expressions, input, scope);
       case "UNNEST" -> {
         JsonNode list = expressions.path(0).path("child");
-        if (!ExpressionReader.getFunctionName(list).matches("list_value|generate_series|range")) {
+        if (unnestsValue(node)) {
           yield createUnnest(
               input,
               expressions
@@ -143,6 +143,11 @@ final class PlanReader {
       }
       default -> throw new UnsupportedPlanException("operator " + type);
     };
+  }
+
+  /** Returns whether an UNNEST takes any other list than a series or one of written elements. */
+  static boolean unnestsValue(JsonNode unnest) {
+    return !ExpressionReader.getFunctionName(unnest.at("/expressions/0/child")).matches("list_value|generate_series|range");
   }
 
   static PlanNode createUnnest(PlanNode input, List<Expression> lists) {
