@@ -106,7 +106,11 @@ public final class NestedSql {
       if (leaf.role() == Column.Role.MAP_KEY) {
         Column child = children.getFirst();
         // Padding costs less than a loop.
-        String entries = child.role() == Column.Role.VALUE ? "list_resize(coalesce(%s, []), len(%s))".formatted(renderField(child, depth), value) : renderLoop(value, child, depth);
+        String entries =
+            child.role() == Column.Role.VALUE
+                ? "list_resize(coalesce(%s, []), len(%s))"
+                    .formatted(renderField(child, depth), value)
+                : renderLoop(value, child, depth);
         return "map(%s, %s)".formatted(value, entries);
       }
       return children.stream()

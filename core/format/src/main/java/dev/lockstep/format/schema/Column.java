@@ -1,6 +1,7 @@
 package dev.lockstep.format.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import dev.lockstep.format.proto.SchemaProtos;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ public record Column(
   }
 
   SchemaProtos.Column toProto() {
+    checkState(parent == null && role == Role.VALUE, "leaf column '%s' is not declared", name);
     return SchemaProtos.Column.newBuilder()
         .setId(id)
         .setName(name)

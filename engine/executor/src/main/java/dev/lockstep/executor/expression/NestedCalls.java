@@ -50,8 +50,20 @@ public final class NestedCalls {
               selectField(type, leaves, call);
           case "LIST array_extract 2", "LIST list_extract 2", "LIST list_element 2" ->
               selectElement(leaves, arguments.getLast(), call.type());
-          case "MAP map_extract_value 2" -> selectElement(leaves.subList(1, leaves.size()), createSearch(NestedKernels.POSITION, first, arguments.getLast(), ValueType.BIGINT), call.type());
-          case "LIST list_contains 2", "LIST contains 2", "LIST array_contains 2", "LIST list_has 2", "LIST array_has 2", "MAP map_contains 2", "MAP contains 2" -> createSearch(NestedKernels.CONTAINS, first, arguments.getLast(), ValueType.BOOLEAN);
+          case "MAP map_extract_value 2" ->
+              selectElement(
+                  leaves.subList(1, leaves.size()),
+                  createSearch(
+                      NestedKernels.POSITION, first, arguments.getLast(), ValueType.BIGINT),
+                  call.type());
+          case "LIST list_contains 2",
+              "LIST contains 2",
+              "LIST array_contains 2",
+              "LIST list_has 2",
+              "LIST array_has 2",
+              "MAP map_contains 2",
+              "MAP contains 2" ->
+              createSearch(NestedKernels.CONTAINS, first, arguments.getLast(), ValueType.BOOLEAN);
           case "LIST len 1",
               "LIST length 1",
               "LIST array_length 1",
@@ -122,9 +134,13 @@ public final class NestedCalls {
     return createSearch(NestedKernels.EQUALS_ANY, list, value, ValueType.BOOLEAN);
   }
 
-  private static Expression createSearch(String name, Expression list, Expression value, ValueType type) {
+  private static Expression createSearch(
+      String name, Expression list, Expression value, ValueType type) {
     Call search = new Call(name, List.of(list, value), type);
-    search.checkSignature(!value.type().isNested() && value.type().equals(getElementType(list)) && value.type().kind() != ValueType.Kind.JSON);
+    search.checkSignature(
+        !value.type().isNested()
+            && value.type().equals(getElementType(list))
+            && value.type().kind() != ValueType.Kind.JSON);
     return search;
   }
 

@@ -1,5 +1,4 @@
 package dev.lockstep.executor.expression;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -161,10 +160,13 @@ public final class NestedKernels {
     }
   }
 
-  /** Finds the position of a value, from 1, or 0. Rows of a dictionary share their objects, so identity finds most repetitions. */
+  /**
+   * Finds the position of a value, from 1, or 0. Rows of a dictionary share their objects, so
+   * identity finds most repetitions.
+   */
   @SuppressWarnings("ReferenceEquality")
   private static final class Search implements Kernel {
-    
+
     private final boolean isConstant;
     private @Nullable Object list;
     private @Nullable Object value;
@@ -177,7 +179,6 @@ public final class NestedKernels {
 
     Search(Call call) {
       this.isConstant = call.arguments().getLast() instanceof Expression.Constant;
-      
     }
 
     @Override

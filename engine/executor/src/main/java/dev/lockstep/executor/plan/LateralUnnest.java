@@ -1,18 +1,18 @@
 package dev.lockstep.executor.plan;
-import dev.lockstep.executor.expression.ExpressionReader;
-import java.util.List;
-import dev.lockstep.executor.expression.NestedCalls;
-import dev.lockstep.executor.expression.Expression;
-import java.util.ArrayList;
-import com.google.common.collect.Lists;
-import dev.lockstep.executor.expression.UnsupportedPlanException;
-import java.util.Map;
 
 import static dev.lockstep.executor.expression.UnsupportedPlanException.checkSupported;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import dev.lockstep.executor.expression.Expression;
 import dev.lockstep.executor.expression.Expression.ColumnRef;
+import dev.lockstep.executor.expression.ExpressionReader;
+import dev.lockstep.executor.expression.NestedCalls;
+import dev.lockstep.executor.expression.UnsupportedPlanException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Reads {@code FROM t, unnest(t.list)} and {@code x = ANY (t.list)}. DuckDB unnests the distinct
@@ -46,7 +46,8 @@ final class LateralUnnest {
 
   static boolean isMatch(JsonNode cte) {
     if (!cte.path("ctename").asText().startsWith("__duckdb_delim_")
-        || !TYPES_BY_PATH.entrySet().stream().allMatch(entry -> getType(cte.at(entry.getKey())).equals(entry.getValue()))) {
+        || !TYPES_BY_PATH.entrySet().stream()
+            .allMatch(entry -> getType(cte.at(entry.getKey())).equals(entry.getValue()))) {
       return false;
     }
     JsonNode node = cte.at(SUBQUERY);
@@ -71,14 +72,17 @@ final class LateralUnnest {
   }
 
   private static boolean isReference(JsonNode node, JsonNode cte) {
-    return getType(node).equals("CTE_REF") && node.path("cte_index").equals(cte.path("table_index"));
+    return getType(node).equals("CTE_REF")
+        && node.path("cte_index").equals(cte.path("table_index"));
   }
 
   /** {@code outerRows} is the definition of {@code cte}. */
   static PlanNode readJoin(JsonNode cte, PlanNode outerRows, PlanReader reader) {
     List<Expression> outer = List.copyOf(outerRows.listColumnRefs());
-    LateralUnnest subquery = new LateralUnnest(outerRows, readAll(cte.at(AGGREGATE + "/groups"), outer));
-    PlanNode join = subquery.joinBack(cte.at(JOIN), outerRows, subquery.applyOperator(cte.at(SUBQUERY)));
+    LateralUnnest subquery =
+        new LateralUnnest(outerRows, readAll(cte.at(AGGREGATE + "/groups"), outer));
+    PlanNode join =
+        subquery.joinBack(cte.at(JOIN), outerRows, subquery.applyOperator(cte.at(SUBQUERY)));
     PlanNode inner = reader.readUnaryNode("PROJECTION", cte.at(INNER_PROJECTION), join);
     return reader.readUnaryNode("PROJECTION", cte.at(OUTER_PROJECTION), inner);
   }
@@ -89,7 +93,11 @@ final class LateralUnnest {
     List<Expression> matchedGroups = new ArrayList<>();
     List<JoinKey> otherKeys = new ArrayList<>();
     for (JsonNode condition : join.path("conditions")) {
-      JoinKey key = new JoinKey(read(condition.path("left"), outer), ExpressionReader.getOperatorName(condition.path("comparison").asText()), read(condition.path("right"), inner));
+      JoinKey key =
+          new JoinKey(
+              read(condition.path("left"), outer),
+              ExpressionReader.getOperatorName(condition.path("comparison").asText()),
+              read(condition.path("right"), inner));
       if (key.isNullSafe() && key.left().equals(key.right())) {
         matchedGroups.add(key.left());
       } else {
@@ -97,15 +105,22 @@ final class LateralUnnest {
       }
     }
     // The number of a row determines its other groups.
-    boolean isNumbered = join.at("/conditions/0/left/alias").asText().equals("delim_index") && !matchedGroups.isEmpty();
+    boolean isNumbered =
+        join.at("/conditions/0/left/alias").asText().equals("delim_index")
+            && !matchedGroups.isEmpty();
     checkSupported(isNumbered || matchedGroups.containsAll(groups), "operator UNNEST");
-    List<Expression> outputs = new ArrayList<>(JoinReader.selectColumns(outerRows.listColumnRefs(), join.path("left_projection_map")));
+    List<Expression> outputs =
+        new ArrayList<>(
+            JoinReader.selectColumns(outerRows.listColumnRefs(), join.path("left_projection_map")));
     if (join.path("join_type").asText().equals("MARK")) {
       outputs.add(createMark(otherKeys, outerRows));
       return new PlanNode.Project(outerRows, outputs);
     }
-    checkSupported(join.path("join_type").asText().equals("INNER") && otherKeys.isEmpty(), "join with UNNEST");
-    JoinReader.selectColumns(PlanNode.createColumnRefs(Lists.transform(inner, Expression::type)), join.path("right_projection_map"))
+    checkSupported(
+        join.path("join_type").asText().equals("INNER") && otherKeys.isEmpty(), "join with UNNEST");
+    JoinReader.selectColumns(
+            PlanNode.createColumnRefs(Lists.transform(inner, Expression::type)),
+            join.path("right_projection_map"))
         .forEach(column -> outputs.add(inner.get(column.index())));
     return new PlanNode.Project(rows, outputs);
   }
@@ -135,12 +150,18 @@ final class LateralUnnest {
       return readAll(expressions, input);
     }
     if (getType(node).equals("UNNEST")) {
-      return Expressions.concat(input, addUnnest(expressions.valueStream().map(call -> read(call.path("child"), input)).toList()));
+      return Expressions.concat(
+          input,
+          addUnnest(
+              expressions.valueStream().map(call -> read(call.path("child"), input)).toList()));
     }
     // The table function takes its first input, and passes on some others.
-    checkSupported(!node.path("ordinality_idx").canConvertToLong() && node.path("column_indexes").size() == 1, "WITH ORDINALITY");
+    checkSupported(
+        !node.path("ordinality_idx").canConvertToLong() && node.path("column_indexes").size() == 1,
+        "WITH ORDINALITY");
     return Expressions.concat(
-        addUnnest(input.subList(0, 1)), node.path("projected_input").valueStream().map(index -> input.get(index.asInt())).toList());
+        addUnnest(input.subList(0, 1)),
+        node.path("projected_input").valueStream().map(index -> input.get(index.asInt())).toList());
   }
 
   private List<ColumnRef> addUnnest(List<Expression> lists) {
@@ -154,12 +175,15 @@ final class LateralUnnest {
   }
 
   private static Expression read(JsonNode node, List<Expression> input) {
-    return new InputScope(Lists.transform(input, Expression::type)).readExpression(node).replaceColumns(column -> input.get(column.index()));
+    return new InputScope(Lists.transform(input, Expression::type))
+        .readExpression(node)
+        .replaceColumns(column -> input.get(column.index()));
   }
 
   /** DuckDB leaves the columns below a table function unresolved. */
   private static void resolveBindings(JsonNode node, JsonNode tableIndex) {
-    if (node instanceof ObjectNode column && node.path("type").asText().equals("BOUND_COLUMN_REF")) {
+    if (node instanceof ObjectNode column
+        && node.path("type").asText().equals("BOUND_COLUMN_REF")) {
       checkSupported(node.at("/binding/table_index").equals(tableIndex), "column reference");
       column.put("type", "BOUND_REF").set("index", node.at("/binding/column_index"));
     } else {

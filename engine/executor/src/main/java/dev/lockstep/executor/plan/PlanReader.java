@@ -147,7 +147,8 @@ final class PlanReader {
 
   /** Returns whether an UNNEST takes any other list than a series or one of written elements. */
   static boolean unnestsValue(JsonNode unnest) {
-    return !ExpressionReader.getFunctionName(unnest.at("/expressions/0/child")).matches("list_value|generate_series|range");
+    return !ExpressionReader.getFunctionName(unnest.at("/expressions/0/child"))
+        .matches("list_value|generate_series|range");
   }
 
   static PlanNode createUnnest(PlanNode input, List<Expression> lists) {

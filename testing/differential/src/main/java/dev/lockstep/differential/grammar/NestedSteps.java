@@ -284,7 +284,11 @@ final class NestedSteps {
               + choices.pickOne(" = ", " < ", " >= ")
               + type.drawValue(choices, 0).toTypedSql();
       case ListOf(Scalar(var type)) when type != ColumnType.JSON ->
-          choices.pickOne("list_contains(%s, %s)", "NOT list_contains(%s, %s)", "%2$s = ANY (%1$s)", "NOT (%2$s = ANY (%1$s))").formatted(path.sql, type.drawValue(choices, 5).toTypedSql());
+          choices
+              .pickOne(
+                  "list_contains(%s, %s)",
+                  "NOT list_contains(%s, %s)", "%2$s = ANY (%1$s)", "NOT (%2$s = ANY (%1$s))")
+              .formatted(path.sql, type.drawValue(choices, 5).toTypedSql());
       case MapOf map ->
           "map_contains(%s, %s)".formatted(path.sql, map.formatKey(choices.drawInt(0, 2)));
       default -> path.sql + choices.pickOne(" IS NULL", " IS NOT NULL");
@@ -307,7 +311,9 @@ final class NestedSteps {
       source =
           choices
               .pickOne(
-                  "%1$s, unnest(%2$s) AS elements(e)", "%1$s, LATERAL (SELECT unnest(%2$s) AS e)", "(SELECT *, unnest(%2$s) AS e FROM %1$s)")
+                  "%1$s, unnest(%2$s) AS elements(e)",
+                  "%1$s, LATERAL (SELECT unnest(%2$s) AS e)",
+                  "(SELECT *, unnest(%2$s) AS e FROM %1$s)")
               .formatted(TABLE, list.sql);
       value = generateScalar(new Path("e", ((ListOf) list.type).element()));
     } else {

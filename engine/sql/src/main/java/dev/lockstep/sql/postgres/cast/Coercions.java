@@ -1,7 +1,8 @@
 package dev.lockstep.sql.postgres.cast;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Iterables;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import dev.lockstep.sql.postgres.Context;
 import dev.lockstep.sql.postgres.DialectException;
 import dev.lockstep.sql.postgres.Expression;
@@ -131,8 +132,13 @@ public final class Coercions {
           value.getKind() == Kind.UNKNOWN
               || value.getKind() == Kind.TEXT
               || value.getType().isJson();
-      Expression source = value.getType().equals(SqlType.JSONB) ? Iterables.getFirst(value.getElements(), value) : value;
-      return isText ? requireNonNull(source).findConstant().map(Expression::ofString).orElse(value) : value;
+      Expression source =
+          value.getType().equals(SqlType.JSONB)
+              ? Iterables.getFirst(value.getElements(), value)
+              : value;
+      return isText
+          ? requireNonNull(source).findConstant().map(Expression::ofString).orElse(value)
+          : value;
     }
     boolean isSame = value.isNull() || (value.getType().isInteger() && type.isNumber());
     Expression converted =
