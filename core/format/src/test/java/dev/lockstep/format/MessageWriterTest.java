@@ -42,7 +42,8 @@ class MessageWriterTest {
               recent,
               generateNumber(),
               change,
-              null);
+              null,
+              new TableManifest.EditHints(random.nextInt(300), random.nextInt(3), random.nextBoolean()));
 
       ByteString expected =
           TableProtos.TableManifest.newBuilder()
@@ -53,6 +54,9 @@ class MessageWriterTest {
               .setSchemaChanged(change.schemaChanged())
               .addAllAddedEntries(NodeRef.encodeAll(areAddedRecent ? List.of() : added))
               .setAddedChildCount(areAddedRecent ? added.size() : 0)
+              .setSchemaId(manifest.hints().schemaId())
+              .setMinCompatibleSchemaId(manifest.hints().minCompatibleSchemaId())
+              .setHasGroupableRecentEntries(manifest.hints().hasGroupableRecentEntries())
               .setGroupCount(groups.size())
               .addAllKeyHashes(NodeRef.encode(change.keyHashes()))
               .addAllParent(NodeRef.encode(change.parent()))

@@ -200,9 +200,8 @@ final class RootEditor {
 
   private OpenTable openCompatible(TableTarget target) {
     OpenTable table = open(target);
-    TableSchema schema = table.editor.getSchema();
-    if (target.schemaId() < schema.minCompatibleId() || target.schemaId() > schema.id()) {
-      throw createSchemaRefusal(target, schema);
+    if (!table.editor.acceptsSchema(target.schemaId())) {
+      throw createSchemaRefusal(target, table.editor.getSchema());
     }
     return table;
   }

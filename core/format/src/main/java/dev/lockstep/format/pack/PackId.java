@@ -18,6 +18,8 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
   /** The directory of all metadata objects. Its keys sort by sequence. */
   public static final String ROOT = "metadata/";
 
+  private static final String PACK_SUFFIX = ".pack";
+  private static final String CHECKPOINT_SUFFIX = ".checkpoint";
   private static final int SEQUENCE_START = ROOT.length();
   private static final int EPOCH_START = SEQUENCE_START + 17;
   private static final int SUFFIX_START = EPOCH_START + 16;
@@ -38,22 +40,37 @@ public record PackId(boolean checkpoint, long epoch, long sequence) {
         + hex.toHexDigits(sequence)
         + "-"
         + hex.toHexDigits(epoch)
-        + (checkpoint ? ".checkpoint" : ".pack");
+        + (checkpoint ? CHECKPOINT_SUFFIX : PACK_SUFFIX);
   }
 
   /** Returns the id in {@code objectKey}, or empty if it is not the key of a metadata object. */
   public static Optional<PackId> parse(String objectKey) {
-    if (!objectKey.startsWith(ROOT) || objectKey.length() <= SUFFIX_START) {
+    boolean isCheckpoint = objectKey.startsWith(CHECKPOINT_SUFFIX, SUFFIX_START);
+    String suffix = isCheckpoint ? CHECKPOINT_SUFFIX : PACK_SUFFIX;
+    if (objectKey.length() != SUFFIX_START + suffix.length()
+        || !objectKey.startsWith(ROOT)
+        || !objectKey.endsWith(suffix)
+        || objectKey.charAt(EPOCH_START - 1) != '-') {
       return Optional.empty();
     }
-    Long sequence = Longs.tryParse(objectKey.substring(SEQUENCE_START, EPOCH_START - 1), 16);
-    Long epoch = Longs.tryParse(objectKey.substring(EPOCH_START, SUFFIX_START), 16);
-    if (sequence == null || epoch == null) {
-      return Optional.empty();
+    long sequence = parseNumber(objectKey, SEQUENCE_START);
+    long epoch = parseNumber(objectKey, EPOCH_START);
+    return sequence < 0 || epoch < 0
+        ? Optional.empty()
+        : Optional.of(new PackId(isCheckpoint, epoch, sequence));
+  }
+
+  /** Returns a negative number unless 16 lowercase hexadecimal digits follow {@code start}. */
+  private static long parseNumber(String objectKey, int start) {
+    long number = 0;
+    for (int index = start; index < start + 16; index++) {
+      char digit = objectKey.charAt(index);
+      if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) {
+        return -1;
+      }
+      number = (number << 4) | HexFormat.fromHexDigit(digit);
     }
-    // The comparison rejects signs, upper case and unknown suffixes.
-    return Optional.of(new PackId(objectKey.endsWith(".checkpoint"), epoch, sequence))
-        .filter(id -> id.getObjectKey().equals(objectKey));
+    return number;
   }
 
   // Every lookup of a node calls these, and the generated ones go through method handles.

@@ -141,6 +141,10 @@ public final class EncodedContent {
     return kind != ROWS_FIELD_NUMBER;
   }
 
+  boolean isPackedOrPredicate() {
+    return !hasFile() || FileLocation.isPacked(objectKey);
+  }
+
   /** Returns whether a user's entry with this content awaits its first compaction. */
   boolean isBacklog() {
     return isDelete() || FileLocation.isPacked(objectKey);

@@ -54,6 +54,10 @@ final class EntrySetEditor {
   private @Nullable NodeRef storedIndex;
   private final List<NodeRef> groups;
   private final List<NodeRef> recentEntries;
+
+  /** False if unknown. */
+  private boolean hasGroupableRecentEntries;
+
   private final NavigableMap<ByteString, Optional<FileEntry>> indexEdits =
       TableManifest.FILE_INDEX.createEdits();
 
@@ -63,6 +67,7 @@ final class EntrySetEditor {
     this.storedIndex = stored == null ? null : stored.index();
     this.groups = new ArrayList<>(stored == null ? List.of() : stored.groups());
     this.recentEntries = new ArrayList<>(stored == null ? List.of() : stored.recentEntries());
+    this.hasGroupableRecentEntries = stored == null || stored.hints().hasGroupableRecentEntries();
   }
 
   void shareIndex(NodeRef root) {
@@ -83,7 +88,8 @@ final class EntrySetEditor {
     return entries;
   }
 
-  void addEntry(NodeRef ref) {
+  void addEntry(NodeRef ref, boolean isPackedOrPredicate) {
+    hasGroupableRecentEntries &= isPackedOrPredicate && ref.length() <= MAX_GROUPED_ENTRY_BYTES;
     recentEntries.add(ref);
   }
 
@@ -169,9 +175,11 @@ final class EntrySetEditor {
     }
     List<NodeRef> members = new ArrayList<>();
     Map<ByteString, Node> indexedNodes = new HashMap<>();
-    prefetchEntries(recentEntries);
+    if (!mayAddGroup || !hasGroupableRecentEntries) {
+      prefetchEntries(recentEntries);
+    }
     for (NodeRef ref : recentEntries) {
-      if (mayAddGroup && isGroupable(ref)) {
+      if (mayAddGroup && (hasGroupableRecentEntries || isGroupable(ref))) {
         members.add(ref);
       } else {
         Node node = writer.readNode(ref);
@@ -183,6 +191,7 @@ final class EntrySetEditor {
       }
     }
     recentEntries.clear();
+    hasGroupableRecentEntries = true;
     if (members.size() > groupSize / 2) {
       groups.add(writer.writeEncoded(members, new MessageWriter(0)));
     } else {
@@ -195,6 +204,10 @@ final class EntrySetEditor {
   private boolean isGroupable(NodeRef ref) {
     return ref.length() <= MAX_GROUPED_ENTRY_BYTES
         && LazyEntry.parse(writer.peekNode(ref)).isPackedOrPredicate();
+  }
+
+  boolean hasGroupableRecentEntries() {
+    return hasGroupableRecentEntries || recentEntries.isEmpty();
   }
 
   List<NodeRef> getGroups() {

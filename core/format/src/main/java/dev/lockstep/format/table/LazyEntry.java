@@ -149,7 +149,7 @@ public sealed interface LazyEntry {
 
     @Override
     public boolean isPackedOrPredicate() {
-      return !content.hasFile() || FileLocation.isPacked(content.getObjectKey());
+      return content.isPackedOrPredicate();
     }
 
     @Override

@@ -33,6 +33,11 @@ public final class TableEditor {
   private final List<NodeRef> addedEntries = new ArrayList<>();
   private final MessageWriter buffer = new MessageWriter(TYPICAL_ENTRY_BYTES);
   private NodeRef schemaRef;
+
+  // Those of the schema, or zero if it has not been read.
+  private int schemaId;
+  private int minCompatibleSchemaId;
+
   private @Nullable KeyHashes keyHashes;
   private boolean hasUnhashedFile;
   private long backlog;
@@ -84,6 +89,8 @@ public final class TableEditor {
             manifest.tableId(),
             manifest.schema(),
             new Stored(manifestRef, manifest));
+    editor.schemaId = manifest.hints().schemaId();
+    editor.minCompatibleSchemaId = manifest.hints().minCompatibleSchemaId();
     editor.backlog = manifest.backlog();
     editor.sharedEntries = manifest.sharedEntries();
     return editor;
@@ -97,7 +104,19 @@ public final class TableEditor {
     return writer.read(schemaRef, TableManifest.SCHEMA_CODEC);
   }
 
+  /** Returns whether rows that were written under the schema {@code writerSchemaId} still fit. */
+  public boolean acceptsSchema(int writerSchemaId) {
+    if (schemaId == 0) {
+      TableSchema schema = getSchema();
+      schemaId = schema.id();
+      minCompatibleSchemaId = schema.minCompatibleId();
+    }
+    return writerSchemaId >= minCompatibleSchemaId && writerSchemaId <= schemaId;
+  }
+
   public void setSchema(TableSchema schema) {
+    schemaId = schema.id();
+    minCompatibleSchemaId = schema.minCompatibleId();
     schemaRef = writer.write(TableManifest.SCHEMA_CODEC, schema);
     schemaChanged = true;
   }
@@ -122,7 +141,7 @@ public final class TableEditor {
       LazyEntry.writeUserEntry(
           buffer.clear(), allocateId(), objectVersion, content, hasTime ? epochSecond : 0);
       NodeRef ref = writer.writeEncoded(List.of(), buffer);
-      entrySet.addEntry(ref);
+      entrySet.addEntry(ref, content.isPackedOrPredicate());
       addedEntries.add(ref);
       content.visitObjects(objectVersion, references);
       backlog += content.isBacklog() ? 1 : 0;
@@ -238,7 +257,7 @@ public final class TableEditor {
     backlog += entry.isBacklog() ? 1 : 0;
     modified = true;
     byte[] payload = entry.toProto().toByteArray();
-    entrySet.addEntry(writer.writeEncoded(List.of(), payload, 0, payload.length));
+    entrySet.addEntry(writer.writeEncoded(List.of(), payload, 0, payload.length), LazyEntry.of(entry).isPackedOrPredicate());
   }
 
   /** Removes the entries among {@code keys} that exist, and returns them. */
@@ -273,7 +292,8 @@ public final class TableEditor {
             entrySet.getRecentEntries(),
             backlog,
             writeLastChange(),
-            sharedEntries);
+            sharedEntries,
+ new TableManifest.EditHints(schemaId, minCompatibleSchemaId, entrySet.hasGroupableRecentEntries()));
     return writer.writeEncoded(manifest.getChildren(), manifest.writePayload(buffer.clear()));
   }
 

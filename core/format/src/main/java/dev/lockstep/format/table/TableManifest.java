@@ -1,5 +1,8 @@
 package dev.lockstep.format.table;
 
+import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_ID_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
@@ -54,7 +57,17 @@ public record TableManifest(
     List<NodeRef> recentEntries,
     long backlog,
     LastChange lastChange,
-    @Nullable SharedEntries sharedEntries) {
+    @Nullable SharedEntries sharedEntries,
+    EditHints hints) {
+  /**
+   * What the next commit would otherwise read from the children. Before format version 6 all are
+   * unknown, which is zero or false.
+   *
+   * @param hasGroupableRecentEntries whether every recent entry may join a group
+   */
+  public record EditHints(int schemaId, int minCompatibleSchemaId, boolean hasGroupableRecentEntries) {
+  }
+
   /**
    * The latest user commit to the table. Maintenance copies it unchanged, so the chain of parents
    * skips maintenance. All of its references are weak.
@@ -135,6 +148,9 @@ public record TableManifest(
     long parentVersion = 0;
     long backlog = 0;
     int groupCount = 0;
+    int schemaId = 0;
+    int minCompatibleId = 0;
+    boolean isGroupable = false;
     long sharedBeforeVersion = 0;
     ByteString sharedFromKey = ByteString.EMPTY;
     while (payload.hasRemaining()) {
@@ -151,6 +167,9 @@ public record TableManifest(
         case GROUP_COUNT_FIELD_NUMBER -> groupCount = (int) payload.readVarint();
         case ADDED_CHILD_COUNT_FIELD_NUMBER ->
             added = children.subList(children.size() - (int) payload.readVarint(), children.size());
+        case SCHEMA_ID_FIELD_NUMBER -> schemaId = (int) payload.readVarint();
+        case MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER -> minCompatibleId = (int) payload.readVarint();
+        case HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER -> isGroupable = payload.readVarint() != 0;
         case SHARED_BEFORE_VERSION_FIELD_NUMBER -> sharedBeforeVersion = payload.readVarint();
         case SHARED_FROM_KEY_FIELD_NUMBER -> sharedFromKey = payload.readBytes();
         default -> payload.skipValue();
@@ -165,7 +184,8 @@ public record TableManifest(
         children.subList(groupStart + groupCount, children.size()),
         backlog,
         new LastChange(version, schemaChanged, added, keyHashes, parent, parentVersion),
-        sharedBeforeVersion == 0 ? null : new SharedEntries(sharedBeforeVersion, sharedFromKey));
+        sharedBeforeVersion == 0 ? null : new SharedEntries(sharedBeforeVersion, sharedFromKey),
+ new EditHints(schemaId, minCompatibleId, isGroupable));
   }
 
   MessageWriter writePayload(MessageWriter message) {
@@ -182,7 +202,10 @@ public record TableManifest(
         .writeUnsigned(PARENT_CONTENT_VERSION_FIELD_NUMBER, lastChange.parentVersion)
         .writeUnsigned(BACKLOG_FIELD_NUMBER, backlog)
         .writeUnsigned(GROUP_COUNT_FIELD_NUMBER, groups.size())
-        .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount);
+        .writeUnsigned(ADDED_CHILD_COUNT_FIELD_NUMBER, addedChildCount)
+        .writeUnsigned(SCHEMA_ID_FIELD_NUMBER, hints.schemaId)
+        .writeUnsigned(MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER, hints.minCompatibleSchemaId)
+        .writeBoolean(HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER, hints.hasGroupableRecentEntries);
     return sharedEntries == null
         ? message
         : message
