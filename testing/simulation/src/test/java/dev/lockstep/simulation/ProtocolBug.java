@@ -1,5 +1,18 @@
 package dev.lockstep.simulation;
+import dev.lockstep.format.change.WriteDigest;
+import java.util.function.Consumer;
+import dev.lockstep.simulation.cluster.Tables;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
+import dev.lockstep.format.Messages;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.commit.sequencer.intent.IntentTable;
+import com.google.common.collect.Maps;
+import dev.lockstep.commit.intent.Intents;
 
+import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
+import dev.lockstep.commit.proto.CommitProtos.SequencerRequest;
+import dev.lockstep.commit.proto.CommitProtos.SubmitRequest;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.catalog.Catalog;
@@ -228,6 +241,52 @@ enum ProtocolBug implements NodeAdapter {
     }
   },
 
+  /** The writer's digest of a read has none of the values that it covers. */
+  READ_DIGEST_OMITS_VALUES(Promise.CONFLICT_DETECTION) {
+    @Override
+    public byte[] adaptRequest(byte[] request, Node receiver) {
+      return editSubmit(
+          request,
+          submit ->
+              submit.getReadDigestsBuilderList().stream()
+                  .filter(SubmitRequest.ReadDigest.Builder::hasValues)
+                  .forEach(digest -> digest.setValues(ByteString.EMPTY)));
+    }
+  },
+
+  /** The writer digests each write as if it had no row. */
+  WRITE_DIGEST_OMITS_ROWS(Promise.CONFLICT_DETECTION) {
+    @Override
+    public byte[] adaptRequest(byte[] request, Node receiver) {
+      Change.WriteRows noRows = new Change.WriteRows(Tables.getTarget(0), List.of(), null);
+      ByteString empty = WriteDigest.create(noRows, List.of(1), /* maxHashCount= */ 1).toBytes();
+      return editSubmit(
+          request,
+          submit -> submit.getWriteDigestsBuilderList().forEach(digest -> digest.setDigest(empty)));
+    }
+  },
+
+  /** Takes an intent for durable as soon as its write has been sent. */
+  STORES_PACK_BEFORE_INTENT(Promise.RECOVERY) {
+    @Override
+    public Catalog adaptCatalog(Catalog catalog, Scheduler scheduler) {
+      return new ForwardingCatalog(catalog) {
+        @Override
+        public TransactionResult transact(List<Operation> operations) {
+          // A request that waits for its own write is that of an ordinary open.
+          if (!isCalledFrom(IntentTable.class)
+              && operations.getLast() instanceof Operation.Create create
+              && create.path().startsWith(Intents.DIRECTORY)) {
+            scheduler.execute(() -> Requests.tryRequest(() -> catalog.transact(operations)));
+            return new Applied(
+                Maps.toMap(Lists.transform(operations, Operation::path), _ -> new Revision(-1)));
+          }
+          return super.transact(operations);
+        }
+      };
+    }
+  },
+
   /** Checks the first range of versions that it is asked about, but no later one. */
   VALIDATES_ONLY_ONCE(Promise.CONFLICT_DETECTION) {
     @Override
@@ -255,6 +314,15 @@ enum ProtocolBug implements NodeAdapter {
   static boolean isCalledFrom(Class<?> caller) {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(caller.getName())));
+  }
+
+  private static byte[] editSubmit(byte[] encodedRequest, Consumer<SubmitRequest.Builder> edit) {
+    SequencerRequest.Builder request =
+        Messages.parse(SequencerRequest.parser(), encodedRequest).toBuilder();
+    if (request.hasSubmit()) {
+      edit.accept(request.getSubmitBuilder());
+    }
+    return request.build().toByteArray();
   }
 
   /** Makes {@code node} read one child of the head of {@code pack} as that of an earlier head. */

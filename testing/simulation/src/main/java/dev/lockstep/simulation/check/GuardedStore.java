@@ -1,4 +1,9 @@
 package dev.lockstep.simulation.check;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
 
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.StagingPrefix;
@@ -14,12 +19,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The true object store. It checks every deletion against what is needed at that moment. */
+/** The true object store. It checks every PUT against the intents, and every deletion against what is needed at that moment. */
 public final class GuardedStore extends ForwardingObjectStore {
   /** Small, so that every listing has several pages. */
   private static final int PAGE_SIZE = 40;
 
+  /** The attempt id in a line of a data file; see {@link dev.lockstep.simulation.cluster.Row}. */
+  private static final Pattern ROW_ATTEMPT_ID = Pattern.compile(" ([0-9a-f]{24}) [0-9]");
+
+  /** Rows precede the padding of a large pack. */
+  private static final int MAX_SEARCHED_BYTES = 64 << 10;
+
   private final EventLoop loop;
+  private final Set<String> durableAttemptIds = new HashSet<>();
   private final Map<Long, Set<String>> objectsByVersion = new HashMap<>();
   private final Map<String, Long> neededUntilNanos = new HashMap<>();
 
@@ -47,6 +59,25 @@ public final class GuardedStore extends ForwardingObjectStore {
         neededUntilNanos.merge(key, endNanos, Math::max);
       }
     }
+  }
+
+  @Override
+  public void putIfAbsent(String key, byte[] content) {
+    String text =
+        new String(
+            content, 0, Math.min(content.length, MAX_SEARCHED_BYTES), StandardCharsets.ISO_8859_1);
+    Stream.concat(
+            // Cleanup's probe of the store's clock belongs to no attempt.
+            StagingPrefix.findOwner(key).filter(_ -> key.endsWith(StagingPrefix.PACK_SUFFIX)).map(StagingPrefix::attemptId).stream(),
+            ROW_ATTEMPT_ID.matcher(text).results().map(row -> requireNonNull(row.group(1))))
+        .forEach(
+            attemptId ->
+                Promise.RECOVERY.checkKept(
+                    durableAttemptIds.contains(attemptId),
+                    "%s was stored before the intent of attempt=%s",
+                    key,
+                    attemptId));
+    super.putIfAbsent(key, content);
   }
 
   @Override
@@ -92,6 +123,7 @@ public final class GuardedStore extends ForwardingObjectStore {
 
   void setOpenAttempts(Set<String> attemptIds) {
     openAttemptIds = attemptIds;
+    durableAttemptIds.addAll(attemptIds);
   }
 
   private void checkStored(Promise promise, String key) {

@@ -164,7 +164,7 @@ public final class Cluster {
             sendRequest(
                 source,
                 targetIndex,
-                node -> node.commits().getSequencerService().handleRequest(request));
+                node -> node.commits().getSequencerService().handleRequest(adapter.adaptRequest(request, node)));
     SimulatedProcess target = getProcess(targetIndex);
     if (!resetsConnections || !target.isAlive()) {
       return call.get();

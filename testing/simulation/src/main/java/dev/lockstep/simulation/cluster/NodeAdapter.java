@@ -52,6 +52,11 @@ public interface NodeAdapter {
   /** Runs before {@code node} caches the nodes of {@code pack}, which has just been sealed. */
   default void adaptCache(Node node, SealedPack pack) {}
 
+  /** Adapts an encoded {@code SequencerRequest} as it arrives at {@code receiver}. */
+  default byte[] adaptRequest(byte[] request, Node receiver) {
+    return request;
+  }
+
   default ObjectStore adaptStore(ObjectStore store, Scheduler scheduler) {
     return store;
   }
