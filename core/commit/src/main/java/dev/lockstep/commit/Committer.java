@@ -398,7 +398,9 @@ public final class Committer {
       renewer.removeAttempt(attempt);
     }
     if (response.hasFinished()) {
-      if (KeyOutcome.fromProto(response.getFinished()).isFromOtherAttempt(attempt.getId())) {
+      // An outcome of an early release names no attempt, and only a deferred one can meet it here.
+      if (KeyOutcome.fromProto(response.getFinished()).isFromOtherAttempt(attempt.getId())
+          || (attempt.isDeferred() && response.getFinished().getAttemptHash() == 0)) {
         attempt.markSuperseded();
       }
       return readOutcome(response, attempt.getKey(), attempt.getFingerprint());

@@ -144,14 +144,6 @@ final class BatchBuilder {
     return commit.mayBlock() ? pinnedNodes.createReader(context.nodeCache()) : cachedReader;
   }
 
-  private static KeyedChanges toKeyedChanges(OpenIntent intent, Proposal.Commit commit) {
-    ChangeSet changeSet = commit.changeSet();
-    return new KeyedChanges(
-        changeSet,
-        changeSet.isMaintenance() ? "" : intent.getIntent().key(),
-        commit.attachedPack());
-  }
-
   /** Stores {@code refusal} again unless it has expired, and returns the batch's publication. */
   CompletableFuture<RootPointer> renewRefusal(StoredOutcome refusal) {
     renewedRefusals.add(refusal);
@@ -228,7 +220,7 @@ final class BatchBuilder {
       OrderedScreen.checkReads(commit, writeLog, editor.getSnapshot(reader));
       context.scheduler().markComputation();
       version =
-          editor.apply(toKeyedChanges(intent, commit), context.clusterClock().getTime(), reader);
+          editor.apply(commit.changes(), context.clusterClock().getTime(), reader);
     } catch (OrderedScreen.UndecidedException _) {
       intent.cancelDeciding();
       reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());

@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -265,6 +266,8 @@ final class CommitHandler {
     boolean readsOldNodes =
         changeSet.isMaintenance()
             && !changeSet.changes().stream().allMatch(Change.Compact.class::isInstance);
+    String key = changeSet.isMaintenance() ? "" : intent.getIntent().key();
+    KeyedChanges changes = new KeyedChanges(changeSet, key, attachedPack);
     PinnedNodes pinnedNodes = new PinnedNodes();
     for (int missCount = 0; ; missCount++) {
       // Users' tables are nearly always cached. A checkpoint skips what is not, without failing.
@@ -276,13 +279,12 @@ final class CommitHandler {
         return serialSection.submitProposal(
             intent,
             new Proposal.Commit(
-                changeSet,
+                changes,
                 probes,
                 writes,
                 request.getValidatedVersion(),
                 screenedVersion,
                 request.getRecordsSchemaConflict(),
-                attachedPack,
                 mayBlock,
                 pinnedNodes,
                 request.getWrittenRowsList()));

@@ -8,9 +8,10 @@ import java.time.Duration;
  * its version marker. See journal/seal-interval.md.
  */
 final class SealPolicy {
-  private static final Duration SMALL_BATCH_INTERVAL = Duration.ofMillis(27);
-  private static final Duration LARGE_BATCH_INTERVAL = Duration.ofMillis(10);
-  private static final int MIN_LARGE_BATCH_INTENTS = 8;
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(20);
+
+  /** A busy sequencer always has a conflict in its batch, and each pack costs it many messages. */
+  private static final int MAX_URGENT_BATCH_INTENTS = 4;
 
   /** A slow store gets fewer packs, so the pipeline seldom fills and stalls. */
   private static final Duration INTERVAL_PER_PENDING_BATCH = Duration.ofMillis(2);
@@ -26,11 +27,7 @@ final class SealPolicy {
    */
   static Duration getSealInterval(int pendingBatchCount, int intentCount, boolean isUrgent) {
     Duration pipelineInterval = INTERVAL_PER_PENDING_BATCH.multipliedBy(pendingBatchCount);
-    if (isUrgent || pendingBatchCount == 0) {
-      return pipelineInterval;
-    }
-    return Comparators.max(
-        pipelineInterval,
-        intentCount < MIN_LARGE_BATCH_INTENTS ? SMALL_BATCH_INTERVAL : LARGE_BATCH_INTERVAL);
+    boolean isDue = pendingBatchCount == 0 || (isUrgent && intentCount <= MAX_URGENT_BATCH_INTENTS);
+    return isDue ? pipelineInterval : Comparators.max(pipelineInterval, BATCH_INTERVAL);
   }
 }

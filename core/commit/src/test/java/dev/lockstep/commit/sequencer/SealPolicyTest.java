@@ -16,10 +16,9 @@ class SealPolicyTest {
   }
 
   @Test
-  void limitsSmallBatchesToFortyPerSecond() {
-    assertThat(SealPolicy.getSealInterval(1, 3, /* isUrgent= */ false))
-        .isGreaterThanOrEqualTo(Duration.ofMillis(25));
-    assertThat(SealPolicy.getSealInterval(1, 30, /* isUrgent= */ false)).hasMillis(10);
+  void limitsBatchesToFiftyPerSecond() {
+    assertThat(SealPolicy.getSealInterval(1, 3, /* isUrgent= */ false)).hasMillis(20);
+    assertThat(SealPolicy.getSealInterval(1, 30, /* isUrgent= */ true)).hasMillis(20);
   }
 
   @Test

@@ -60,6 +60,7 @@ final class CommitEditor {
   private final NamespaceEditor namespace;
   private final RootEditor root;
   private final LedgerEditor ledger;
+  private @Nullable AppendPlan appendedPlan;
   private @Nullable NodeRef versionIndex;
   private @Nullable NodeRef droppedTables;
   private @Nullable NodeRef outcomes;
@@ -111,6 +112,29 @@ final class CommitEditor {
     root.writeTables(isBusy);
   }
 
+  /** Like {@link #applyChanges}; see {@link AppendEditor#tryApply} for a result of false. */
+  boolean tryAppend(AppendPlan plan, AppendEditor.Placement placement, boolean isBusy) {
+    Dataset dataset = namespace.findDataset(plan.dataset).orElse(null);
+    if (dataset == null || !dataset.name().equals(plan.dataset)) {
+      return false;
+    }
+    long epochSecond = Timestamps.toInstant(base.timestampMicros()).getEpochSecond();
+    NodeRef relations =
+        new AppendEditor(
+                plan, placement, namespace.getWriter(plan.dataset), version, epochSecond, isBusy)
+            .tryApply(Relation.openTree(writer, dataset.relations()));
+    if (relations == null) {
+      return false;
+    }
+    namespace.putDataset(new Dataset(dataset.name(), relations));
+    if (plan.fileCount > 0) {
+      root.addedReferences.addReference(
+          placement.objectKey(), placement.objectVersion(), plan.fileCount);
+    }
+    appendedPlan = plan;
+    return true;
+  }
+
   /** A shared entry was never counted. Its objects only learn that they were needed until now. */
   private static List<ReferenceChange> listReleases(
       List<FileEntry> ownEntries, List<FileEntry> sharedEntries) {
@@ -119,6 +143,10 @@ final class CommitEditor {
         ? changes
         : Stream.concat(changes.stream(), ReferenceChange.listForEntries(sharedEntries, 0).stream())
             .toList();
+  }
+
+  LedgerEditor getLedger() {
+    return ledger;
   }
 
   /** Writes the root and returns the state after the commit. */
@@ -140,15 +168,17 @@ final class CommitEditor {
     droppedTables = DROPPED_TABLES.update(writer, droppedTables, dropped);
 
     long timestampMicros = Math.max(base.timestampMicros(), Timestamps.toMicros(now));
-    editBranches(changeSet, Timestamps.toInstant(timestampMicros));
+    if (appendedPlan == null) {
+      editBranches(changeSet, Timestamps.toInstant(timestampMicros));
+    }
     CommitInfo commit =
         new CommitInfo(
             version,
             Timestamps.toInstant(timestampMicros),
             key,
             changeSet.message(),
-            changeSet.isMaintenance(),
-            List.copyOf(root.changedTables));
+            appendedPlan == null && changeSet.isMaintenance(),
+            appendedPlan == null ? List.copyOf(root.changedTables) : appendedPlan.changedTables);
     writer.supersede(base.root());
     NodeRef rootRef =
         writer.write(RootManifest.CODEC, new RootManifest(commit, datasets, branchIndex));

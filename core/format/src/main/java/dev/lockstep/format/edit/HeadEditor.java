@@ -1,4 +1,5 @@
 package dev.lockstep.format.edit;
+import java.util.function.Supplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,8 +45,20 @@ import org.jspecify.annotations.Nullable;
  * gets the next version. Not thread-safe.
  */
 public final class HeadEditor {
-  /** A commit. {@code key} is its idempotency key, or empty for maintenance. */
-  public record KeyedChanges(ChangeSet changeSet, String key, @Nullable AttachedPack attachedPack) {
+  /**
+   * A commit. Its creation takes work that the serial section should not do.
+   *
+   * @param key its idempotency key, or empty for maintenance
+   * @param plan null if the commit is not of that kind
+   */
+  public record KeyedChanges(
+      ChangeSet changeSet,
+      String key,
+      @Nullable AttachedPack attachedPack,
+      @Nullable AppendPlan plan) {
+    public KeyedChanges(ChangeSet changeSet, String key, @Nullable AttachedPack attachedPack) {
+      this(changeSet, key, attachedPack, AppendPlan.tryCreate(changeSet, attachedPack));
+    }
 
     public KeyedChanges(ChangeSet changeSet, String key) {
       this(changeSet, key, null);
@@ -63,13 +76,14 @@ public final class HeadEditor {
 
   private final NodeReader reader;
   private final PackWriter pack;
+  private final String packKey;
   private final @Nullable RootPointer basePointer;
   private final LedgerEditor ledger;
   private final NavigableMap<ByteString, Optional<VersionIndex.VersionRecord>> newVersions =
       VersionIndex.TREE.createEdits();
   private final Map<String, Optional<Dataset>> changedDatasets = new LinkedHashMap<>();
-  private final List<TableName> changedTables = new ArrayList<>();
-  private final List<EmbeddedFile> files = new ArrayList<>();
+  private final List<ChangeSet> changeSets = new ArrayList<>();
+  private final List<Supplier<List<EmbeddedFile>>> files = new ArrayList<>();
   private FeatureSet features = ALWAYS_REQUIRED_FEATURES;
   private double meanPackCommits;
   private BatchState state;
@@ -84,6 +98,7 @@ public final class HeadEditor {
       @Nullable NodeRef ledgerRoot) {
     this.reader = reader;
     this.pack = pack;
+    this.packKey = pack.getPackId().getObjectKey();
     this.basePointer = basePointer;
     this.state = state;
     this.ledger = LedgerEditor.open(ledgerRoot);
@@ -197,35 +212,76 @@ public final class HeadEditor {
    */
   public long apply(KeyedChanges commit, Instant now, NodeReader source) {
     PackWriter.Savepoint savepoint = pack.createSavepoint();
-    int fileCount = files.size();
-    LedgerEditor commitLedger = ledger.openNested();
-    CommitEditor editor = new CommitEditor(pack, source, state, getPackVersion(), commitLedger);
-    FeatureSet requiredFeatures = commit.changeSet.getRequiredFeatures();
     try {
-      AttachedPack attached = commit.attachedPack;
-      editor.applyChanges(
-          attached == null ? commit.changeSet : attached.embedFiles(commit.changeSet, pack, files),
-          basePointer == null ? null : basePointer.head(),
-          meanPackCommits >= MIN_BUSY_PACK_COMMITS);
-      if (fileCount == 0 && !files.isEmpty()) {
-        commitLedger.addPackWithFiles(pack.getPackId(), getPackVersion());
+      if (commit.plan == null || !tryAppend(commit, commit.plan, now, source)) {
+        pack.rollBack(savepoint);
+        applyChanges(commit, now, source);
       }
-      state = editor.writeRoot(commit.changeSet, commit.key, now);
+      return state.version();
     } catch (RuntimeException e) {
       pack.rollBack(savepoint);
-      files.subList(fileCount, files.size()).clear();
       throw e;
     }
-    commitLedger.mergeIntoParent();
-    changedDatasets.putAll(editor.getChangedDatasets());
-    for (Change change : commit.changeSet.changes()) {
-      if (change instanceof Change.OnTable edit) {
-        changedTables.add(edit.target().name());
-      }
+  }
+
+  private boolean tryAppend(KeyedChanges commit, AppendPlan plan, Instant now, NodeReader source) {
+    AttachedPack attached = plan.attachedPack;
+    AppendEditor.Placement placement =
+        attached == null
+            ? new AppendEditor.Placement(plan.objectKey, /* packOffset= */ 0, state.version() + 1)
+            : new AppendEditor.Placement(
+                packKey, pack.reserveBytes(attached.content().size()), getPackVersion());
+    CommitEditor editor = openCommitEditor(source);
+    if (!editor.tryAppend(plan, placement, isBusy())) {
+      return false;
     }
+    finishCommit(
+        editor,
+        commit,
+        now,
+        attached == null ? null : () -> plan.listEmbeddedFiles(packKey, placement.packOffset()));
+    features = features.plus(plan.requiredFeatures);
+    return true;
+  }
+
+  private void applyChanges(KeyedChanges commit, Instant now, NodeReader source) {
+    FeatureSet requiredFeatures = commit.changeSet.getRequiredFeatures();
+    List<EmbeddedFile> embedded = new ArrayList<>();
+    AttachedPack attached = commit.attachedPack;
+    CommitEditor editor = openCommitEditor(source);
+    editor.applyChanges(
+        attached == null ? commit.changeSet : attached.embedFiles(commit.changeSet, pack, embedded),
+        basePointer == null ? null : basePointer.head(),
+        isBusy());
+    finishCommit(editor, commit, now, embedded.isEmpty() ? null : () -> embedded);
     features = features.plus(requiredFeatures);
+  }
+
+  private CommitEditor openCommitEditor(NodeReader source) {
+    return new CommitEditor(pack, source, state, getPackVersion(), ledger.openNested());
+  }
+
+  private boolean isBusy() {
+    return meanPackCommits >= MIN_BUSY_PACK_COMMITS;
+  }
+
+  /** Only the writing of the root can fail. */
+  private void finishCommit(
+      CommitEditor editor,
+      KeyedChanges commit,
+      Instant now,
+      @Nullable Supplier<List<EmbeddedFile>> embeddedFiles) {
+    if (files.isEmpty() && embeddedFiles != null) {
+      editor.getLedger().addPackWithFiles(pack.getPackId(), getPackVersion());
+    }
+    state = editor.writeRoot(commit.changeSet, commit.key, now);
+    editor.getLedger().mergeIntoParent();
+    if (embeddedFiles != null) {
+      files.add(embeddedFiles);
+    }
+    changedDatasets.putAll(editor.getChangedDatasets());
+    changeSets.add(commit.changeSet);
     indexVersion();
-    return state.version();
   }
 
   /** Returns the first version of the batch. */
@@ -316,7 +372,7 @@ public final class HeadEditor {
         pack,
         new PackSummary(pointer, basePointer, publishedVersion),
         changedDatasets,
-        changedTables,
+        changeSets,
         files);
   }
 }

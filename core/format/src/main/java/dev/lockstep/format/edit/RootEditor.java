@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies one commit's changes to datasets, tables and views, checking that each still fits. Not
  * thread-safe.
+ *
+ * <p>{@link AppendEditor} takes most commits of rows, and must follow any new rule for them.
  */
 final class RootEditor {
   /** Each takes a path of the ledger, in the serial section. */
@@ -169,6 +171,10 @@ final class RootEditor {
     return objectKey.startsWith(PackId.ROOT)
         ? packVersion
         : publishedObjectVersions.getOrDefault(objectKey, version);
+  }
+
+  private long getOutputVersion(EntryContent content) {
+    return findLocation(content).map(file -> getObjectVersion(file.objectKey())).orElse(version);
   }
 
   private void countAddedEntry(FileEntry entry) {
@@ -354,7 +360,7 @@ final class RootEditor {
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
                 : editor.addReplacement(
-                    removed, content, first.sequence(), version, first.position()));
+                    removed, content, first.sequence(), getOutputVersion(content), first.position()));
       }
       return;
     }
@@ -363,7 +369,7 @@ final class RootEditor {
         && removed.getFirst().decode().isDelete()
         && compact.contents().size() == 1
         && compact.contents().getFirst() instanceof EntryContent.EqualityDelete copy) {
-      countAddedEntry(editor.addMovedDelete(removed.getFirst().decode(), copy, sequence));
+      countAddedEntry(editor.addMovedDelete(removed.getFirst().decode(), copy, sequence, getOutputVersion(copy)));
       return;
     }
     long position = compact.getFirstPosition();
@@ -375,7 +381,7 @@ final class RootEditor {
               .filter(entry -> entry.hasLocation(location))
               .mapToLong(LazyEntry::objectVersion)
               .findFirst()
-              .orElse(version);
+              .orElseGet(() -> getOutputVersion(content));
       countAddedEntry(editor.addReplacement(removed, content, sequence, objectVersion, position));
       position += compact.positionStride();
     }

@@ -1,4 +1,6 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.Change;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
@@ -29,8 +31,8 @@ public final class SealedPack {
   private final PackWriter pack;
   private final PackSummary summary;
   private final Map<String, Optional<Dataset>> changedDatasets;
-  private final List<TableName> changedTables;
-  private final List<EmbeddedFile> files;
+  private final List<ChangeSet> changeSets;
+  private final Supplier<List<EmbeddedFile>> files;
   private final Supplier<NodeBatch> nodes;
   private final Supplier<List<DatasetUpdate>> datasetUpdates =
       Suppliers.memoize(this::createDatasetUpdates);
@@ -39,13 +41,12 @@ public final class SealedPack {
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      List<TableName> changedTables,
-      List<EmbeddedFile> files) {
+      List<ChangeSet> changeSets, List<Supplier<List<EmbeddedFile>>> filesByCommit) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
-    this.changedTables = changedTables;
-    this.files = List.copyOf(files);
+    this.changeSets = changeSets;
+    this.files = Suppliers.memoize(() -> filesByCommit.stream().flatMap(commit -> commit.get().stream()).toList());
     this.nodes = Suppliers.memoize(pack::getNodes);
   }
 
@@ -65,14 +66,14 @@ public final class SealedPack {
           pack.toBytes(pack.getCheckpointId(), ByteString.EMPTY));
     }
     byte[] content = pack.toBytes(pack.getPackId(), summary.toBytes());
-    files.forEach(
+    getFiles().forEach(
         file -> file.content().copyTo(content, Math.toIntExact(file.description().getOffset())));
     objects.put(pack.getPackId().getObjectKey(), content);
     return objects;
   }
 
   public List<EmbeddedFile> getFiles() {
-    return files;
+    return files.get();
   }
 
   /** Returns the size of {@link #encodeObjects} without the data files. */
@@ -85,7 +86,7 @@ public final class SealedPack {
   }
 
   public long getFileBytes() {
-    return files.stream().mapToLong(file -> file.content().size()).sum();
+    return (long) pack.getPackBytes() - pack.getNodeBytes();
   }
 
   public PackId getPackId() {
@@ -134,6 +135,14 @@ public final class SealedPack {
   }
 
   private Stream<TableName> streamChangedTables() {
-    return changedTables.stream().distinct();
+    return changeSets.stream()
+        .flatMap(changeSet -> changeSet.changes().stream())
+        .<TableName>mapMulti(
+            (change, names) -> {
+              if (change instanceof Change.OnTable edit) {
+                names.accept(edit.target().name());
+              }
+            })
+        .distinct();
   }
 }

@@ -1,4 +1,6 @@
 package dev.lockstep.format.pack;
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.format.proto.PackProtos;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
@@ -29,7 +31,12 @@ public final class CompactRefs {
   }
 
   static void writeRefs(MessageWriter output, Collection<NodeRef> refs) {
-    PackId previous = INITIAL_PACK;
+    writeRefs(output, refs, INITIAL_PACK);
+  }
+
+  /** Continues a list whose last reference is to {@code lastPack}. */
+  static void writeRefs(MessageWriter output, Collection<NodeRef> refs, PackId lastPack) {
+    PackId previous = lastPack;
     for (NodeRef ref : refs) {
       PackId pack = ref.pack();
       boolean hasEpoch = pack.epoch() != previous.epoch();
@@ -72,6 +79,43 @@ public final class CompactRefs {
     return refs.build();
   }
 
+  /** Reads the first field of a {@code node}, without an object for each child. Null if it is another. */
+  public static @Nullable EncodedChildren scanChildren(MessageReader node) {
+    if (node.readFieldNumber() != PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER) {
+      return null;
+    }
+    MessageReader input = node.readMessage();
+    MessageReader range = new MessageReader(input.getArray(), input.getPosition(), input.getEnd());
+    int count = 0;
+    boolean isCheckpoint = false;
+    long epoch = INITIAL_PACK.epoch();
+    long sequence = INITIAL_PACK.sequence();
+    long oldestPack = NodeRef.NONE;
+    long oldestCheckpoint = NodeRef.NONE;
+    long checkpointBytes = 0;
+    for (; input.hasRemaining(); count++) {
+      long header = input.readVarint();
+      isCheckpoint = (header & CHECKPOINT_FLAG) != 0;
+      epoch = (header & EPOCH_FLAG) != 0 ? input.readVarint() : epoch;
+      sequence += CodedInputStream.decodeZigZag64(header >>> FLAG_BITS);
+      var _ = input.readVarint();
+      long length = input.readVarint();
+      var _ = input.readFixed32();
+      if ((header & SUBTREE_FLAG) != 0) {
+        oldestPack = Math.min(oldestPack, NodeRef.decodeAge(sequence, input.readVarint()));
+        oldestCheckpoint = Math.min(oldestCheckpoint, NodeRef.decodeAge(sequence, input.readVarint()));
+        checkpointBytes += input.readVarint();
+      } else if (isCheckpoint) {
+        oldestCheckpoint = Math.min(oldestCheckpoint, sequence);
+        checkpointBytes += length;
+      } else {
+        oldestPack = Math.min(oldestPack, sequence);
+      }
+    }
+    PackId lastPack = new PackId(isCheckpoint, epoch, sequence);
+    return new EncodedChildren(range, count, lastPack, oldestPack, oldestCheckpoint, checkpointBytes);
+  }
+
   private static NodeRef readRef(MessageReader input, PackId previous) {
     long header = input.readVarint();
     PackId decodedPack =
@@ -92,8 +136,8 @@ public final class CompactRefs {
         offset,
         length,
         checksum,
-        NodeRef.decodeAge(pack, input.readVarint()),
-        NodeRef.decodeAge(pack, input.readVarint()),
+        NodeRef.decodeAge(pack.sequence(), input.readVarint()),
+        NodeRef.decodeAge(pack.sequence(), input.readVarint()),
         input.readVarint());
   }
 }

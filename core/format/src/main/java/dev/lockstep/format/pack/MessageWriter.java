@@ -140,9 +140,18 @@ public final class MessageWriter {
   }
 
   /** Writes a number without a tag. */
-  MessageWriter writeRawVarint(long value) {
+  public MessageWriter writeRawVarint(long value) {
     reserveBytes(MAX_VARINT_BYTES);
     appendVarint(value);
+    return this;
+  }
+
+  /** Writes a length and {@code value} without a tag. */
+  public MessageWriter writeRawDelimited(ByteString value) {
+    reserveBytes(MAX_VARINT_BYTES + value.size());
+    appendVarint(value.size());
+    value.copyTo(buffer, size);
+    size += value.size();
     return this;
   }
 

@@ -124,6 +124,11 @@ public final class Node {
         array, parsed.payloadStart, parsed.payloadEnd - parsed.payloadStart);
   }
 
+  /** Returns a reader of the {@code Node} message itself. */
+  public MessageReader openEnvelope() {
+    return new MessageReader(array, start, start + length);
+  }
+
   public MessageReader openPayload() {
     Envelope parsed = getEnvelope();
     return new MessageReader(array, parsed.payloadStart, parsed.payloadEnd);

@@ -122,8 +122,8 @@ public record NodeRef(
         (int) input.getAsLong(),
         (int) input.getAsLong(),
         (int) input.getAsLong(),
-        decodeAge(pack, input.getAsLong()),
-        decodeAge(pack, input.getAsLong()),
+        decodeAge(pack.sequence(), input.getAsLong()),
+        decodeAge(pack.sequence(), input.getAsLong()),
         input.getAsLong());
   }
 
@@ -135,8 +135,8 @@ public record NodeRef(
     return sequence == NONE ? 0 : pack.sequence() - sequence + 1;
   }
 
-  static long decodeAge(PackId pack, long age) {
-    return age == 0 ? NONE : pack.sequence() - age + 1;
+  static long decodeAge(long packSequence, long age) {
+    return age == 0 ? NONE : packSequence - age + 1;
   }
 
   // The other components follow from the address and the checksum.

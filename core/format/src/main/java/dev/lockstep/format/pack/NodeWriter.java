@@ -16,6 +16,9 @@ public interface NodeWriter extends NodeReader {
     return writeEncoded(children, payload.getArray(), 0, payload.getSize());
   }
 
+  /** Like {@link #writeEncoded}, with the children {@code kept} and then {@code added}. */
+  NodeRef writeExtended(EncodedChildren kept, List<NodeRef> added, MessageWriter payload);
+
   /** Notes that later versions no longer use {@code ref}, so that caches evict it first. */
   void supersede(NodeRef ref);
 

@@ -1,4 +1,5 @@
 package dev.lockstep.format.pack;
+import dev.lockstep.format.proto.PackProtos;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
@@ -152,6 +153,25 @@ public final class PackWriter {
     }
 
     @Override
+    public NodeRef writeExtended(EncodedChildren kept, List<NodeRef> added, MessageWriter payload) {
+      int valueStart = envelope.clear().startDelimited(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER);
+      MessageReader range = kept.range();
+      envelope.writeRawBytes(range.getArray(), range.getPosition(), range.getEnd());
+      CompactRefs.writeRefs(envelope, added, kept.lastPack());
+      envelope.finishDelimited(valueStart);
+      envelope.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload.getArray(), 0, payload.getSize());
+      NodeRef ref = appendBytes(pack, scope, envelope.getArray(), 0, envelope.getSize(), added);
+      return new NodeRef(
+          ref.pack(),
+          ref.offset(),
+          ref.length(),
+          ref.checksum(),
+          Math.min(ref.oldestPack(), kept.oldestPack()),
+          Math.min(ref.oldestCheckpoint(), kept.oldestCheckpoint()),
+          ref.checkpointBytes() + kept.checkpointBytes());
+    }
+
+    @Override
     public void supersede(NodeRef ref) {
       superseded.add(ref);
       supersededScopes.add(scope);
@@ -235,6 +255,9 @@ public final class PackWriter {
 
   /** Removes all that was written, reserved or superseded after {@code savepoint}. */
   public void rollBack(Savepoint savepoint) {
+    if (savepoint.equals(createSavepoint())) {
+      return;
+    }
     pack.truncateTo(savepoint.packNodeCount, savepoint.packBytes);
     checkpoint.truncateTo(savepoint.checkpointNodeCount, savepoint.checkpointBytes);
     superseded.subList(savepoint.supersededCount, superseded.size()).clear();

@@ -150,8 +150,49 @@ public final class EncodedContent {
     return isDelete() || FileLocation.isPacked(objectKey);
   }
 
+ /** Returns the {@link FileEntry#epochSecond} of a user's entry that is added at that time. */
+  public long getEntryTime(long epochSecond) {
+    return isDelete() || !isBacklog() || mayHaveClientDescription() ? epochSecond : 0;
+  }
+
+  /** Returns whether this is a file of the data pack {@code packKey} that references no other. */
+  public boolean isPlainFileOfDataPack(String packKey) {
+    return fields.isPlain
+        && objectKey.equals(packKey)
+        && packKey.startsWith(StagingPrefix.ROOT)
+        && packKey.endsWith(StagingPrefix.DATA_PACK_SUFFIX);
+  }
+
+  /** Writes a predicate or a plain file without its object key, for {@link #readMovable}. */
+  public void writeMovable(MessageWriter output) {
+    output
+        .writeRawVarint(kind)
+        .writeRawVarint(offset)
+        .writeRawVarint(bodyEnd - bodyStart)
+        .writeRawBytes(array, bodyStart, bodyEnd);
+  }
+
+  /**
+   * Returns a view whose file is in {@code packKey}, {@code packOffset} bytes later than it was. It
+   * lacks the file's length and checksum.
+   */
+  public static EncodedContent readMovable(MessageReader input, String packKey, long packOffset) {
+    int kind = (int) input.readVarint();
+    long offset = input.readVarint();
+    int start = input.skipDelimited();
+    boolean hasFile = kind != PREDICATE_DELETE_FIELD_NUMBER;
+    return new EncodedContent(
+        kind,
+        input.getArray(),
+        start,
+        input.getPosition(),
+        hasFile ? packKey : "",
+        hasFile ? packOffset + offset : 0,
+        FileFields.NONE);
+  }
+
   /** See {@link DataFile#mayHaveClientDescription}. */
-  boolean mayHaveClientDescription() {
+  private boolean mayHaveClientDescription() {
     return !fields.hasDecodedBytes
         && objectKey.startsWith(StagingPrefix.ROOT)
         && !objectKey.endsWith(StagingPrefix.DATA_PACK_SUFFIX)

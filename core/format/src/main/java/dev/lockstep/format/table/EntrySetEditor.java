@@ -164,13 +164,26 @@ final class EntrySetEditor {
     }
   }
 
+  private static boolean mayAddGroup(int groupCount, int recentCount, boolean isBusy) {
+    return groupCount < (isBusy ? MAX_BUSY_GROUP_COUNT : MAX_GROUP_COUNT)
+        && recentCount <= (isBusy ? MAX_BUSY_GROUP_SIZE : MAX_GROUP_SIZE);
+  }
+
+  private static int getGroupSize(int groupCount) {
+    return FIRST_GROUP_SIZE + GROUP_SIZE_INCREMENT * groupCount;
+  }
+
+  /** Returns whether {@code recentCount} entries are too many to stay recent. */
+  static boolean mustMoveEntries(int groupCount, int recentCount, boolean isBusy) {
+    return mayAddGroup(groupCount, recentCount, isBusy)
+        ? recentCount >= getGroupSize(groupCount)
+        : recentCount > MAX_RECENT_ENTRIES;
+  }
+
   /** Moves excess recent entries, and returns the new index. Call it once. */
   @Nullable NodeRef writeNodes(boolean isBusy) {
-    boolean mayAddGroup =
-        groups.size() < (isBusy ? MAX_BUSY_GROUP_COUNT : MAX_GROUP_COUNT)
-            && recentEntries.size() <= (isBusy ? MAX_BUSY_GROUP_SIZE : MAX_GROUP_SIZE);
-    int groupSize = FIRST_GROUP_SIZE + GROUP_SIZE_INCREMENT * groups.size();
-    if (recentEntries.size() < (mayAddGroup ? groupSize : MAX_RECENT_ENTRIES + 1)) {
+    boolean mayAddGroup = mayAddGroup(groups.size(), recentEntries.size(), isBusy);
+    if (!mustMoveEntries(groups.size(), recentEntries.size(), isBusy)) {
       return TableManifest.FILE_INDEX.update(writer, storedIndex, indexEdits);
     }
     List<NodeRef> members = new ArrayList<>();
@@ -192,7 +205,7 @@ final class EntrySetEditor {
     }
     recentEntries.clear();
     hasGroupableRecentEntries = true;
-    if (members.size() > groupSize / 2) {
+    if (members.size() > getGroupSize(groups.size()) / 2) {
       groups.add(writer.writeEncoded(members, new MessageWriter(0)));
     } else {
       recentEntries.addAll(members);

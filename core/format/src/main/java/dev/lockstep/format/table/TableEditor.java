@@ -136,10 +136,8 @@ public final class TableEditor {
     for (EncodedContent content : EncodedContents.listEncoded(contents)) {
       long objectVersion =
           content.hasFile() ? objectVersions.applyAsLong(content.getObjectKey()) : version;
-      boolean hasTime =
-          content.isDelete() || !content.isBacklog() || content.mayHaveClientDescription();
       LazyEntry.writeUserEntry(
-          buffer.clear(), allocateId(), objectVersion, content, hasTime ? epochSecond : 0);
+          buffer.clear(), allocateId(), objectVersion, content, content.getEntryTime(epochSecond));
       NodeRef ref = writer.writeEncoded(List.of(), buffer);
       entrySet.addEntry(ref, content.isPackedOrPredicate());
       addedEntries.add(ref);
@@ -232,10 +230,10 @@ public final class TableEditor {
   }
 
   /** Adds the {@code copy} of a removed {@code delete}, which is due at the same time. */
-  public FileEntry addMovedDelete(FileEntry delete, EntryContent copy, long sequence) {
+  public FileEntry addMovedDelete(FileEntry delete, EntryContent copy, long sequence, long objectVersion) {
     FileEntry entry =
         new FileEntry(
-            allocateId(), sequence, delete.position(), version, copy, delete.epochSecond());
+            allocateId(), sequence, delete.position(), objectVersion, copy, delete.epochSecond());
     addEntry(entry);
     return entry;
   }

@@ -30,6 +30,13 @@ public final class EncodedTree<V> {
     @Nullable NodeRef findNewChild(V stored, V edited);
   }
 
+  /** The child of one value. */
+  public interface Link {
+    NodeRef getChild();
+
+    void replaceChild(NodeRef child);
+  }
+
   private final Tree<V, TreeType.NoSummary> tree;
   private final Relinker<V> relinker;
   private final NodeReader reader;
@@ -52,10 +59,36 @@ public final class EncodedTree<V> {
   }
 
   public Optional<V> find(ByteString key) {
-    byte[] keyBytes = key.toByteArray();
+    MessageReader keyBytes = MessageReader.copyOf(key);
     Page leaf = findLeaf(keyBytes);
     int index = leaf == null ? -1 : leaf.searchKey(keyBytes);
     return leaf == null || index < 0 ? Optional.empty() : Optional.of(leaf.decodeValue(index));
+  }
+
+  /** Returns null unless {@code key} has the encoded {@code value}, which must have a child. */
+  public @Nullable Link findLink(MessageReader key, MessageReader value) {
+    Page leaf = findLeaf(key);
+    int index = leaf == null ? -1 : leaf.searchKey(key);
+    if (leaf == null || index < 0 || !leaf.hasValue(index, value)) {
+      return null;
+    }
+    int childIndex = leaf.getChildIndex(index);
+    return new Link() {
+      @Override
+      public NodeRef getChild() {
+        return leaf.children.get(childIndex);
+      }
+
+      @Override
+      public void replaceChild(NodeRef child) {
+        leaf.replaceChild(childIndex, child);
+      }
+    };
+  }
+
+  /** Writes the paths to the replaced children, and returns the new root. Call it once. */
+  public @Nullable NodeRef writeChanges(NodeWriter writer) {
+    return rootPage == null ? root : rootPage.writeChanges(writer);
   }
 
   /** Like {@link Tree#update}. Afterwards this object must not be used. */
@@ -65,11 +98,11 @@ public final class EncodedTree<V> {
         return tree.update(writer, root, edits);
       }
     }
-    return rootPage == null ? root : rootPage.writeChanges(writer);
+    return writeChanges(writer);
   }
 
   private boolean tryRelink(ByteString key, V edited) {
-    byte[] keyBytes = key.toByteArray();
+    MessageReader keyBytes = MessageReader.copyOf(key);
     Page leaf = findLeaf(keyBytes);
     int index = leaf == null ? -1 : leaf.searchKey(keyBytes);
     if (leaf == null || index < 0) {
@@ -82,7 +115,7 @@ public final class EncodedTree<V> {
     return child != null;
   }
 
-  private @Nullable Page findLeaf(byte[] key) {
+  private @Nullable Page findLeaf(MessageReader key) {
     if (rootPage == null && root != null) {
       rootPage = new Page(root);
     }
@@ -139,14 +172,14 @@ public final class EncodedTree<V> {
     }
 
     /** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */
-    int searchKey(byte[] key) {
+    int searchKey(MessageReader key) {
       int low = 0;
       int high = keyCount - 1;
       while (low <= high) {
         int middle = (low + high) >>> 1;
         int order =
             Arrays.compareUnsigned(
-                array, ranges[2 * middle], ranges[2 * middle + 1], key, 0, key.length);
+                array, ranges[2 * middle], ranges[2 * middle + 1], key.getArray(), key.getPosition(), key.getEnd());
         if (order == 0) {
           return middle;
         }
@@ -158,6 +191,12 @@ public final class EncodedTree<V> {
 
     Page openSubtree(int index) {
       return subtrees.computeIfAbsent(index, _ -> new Page(children.get(index)));
+    }
+
+    boolean hasValue(int index, MessageReader value) {
+      int start = ranges[2 * (keyCount + index)];
+      int end = ranges[2 * (keyCount + index) + 1];
+      return Arrays.equals(array, start, end, value.getArray(), value.getPosition(), value.getEnd());
     }
 
     V decodeValue(int index) {

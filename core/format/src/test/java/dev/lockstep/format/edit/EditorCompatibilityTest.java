@@ -1,5 +1,8 @@
 package dev.lockstep.format.edit;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.pack.NodeRef;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,16 +62,17 @@ class EditorCompatibilityTest {
   private final List<TableTarget> tables = new ArrayList<>();
   private Random random;
   private DataPack dataPack;
+  private boolean usesOnlyDataPack;
+
+  /** The old editor gave their pack a second ledger record. No compactor of its release did that. */
+  private boolean attachesCompactions;
 
   /** From four commits in a pack on, the old editor had fewer groups, so only entries compare. */
   @ParameterizedTest
-  @CsvSource({"1, 3, 93fca78072c8eb42", "2, 3, 375d2a3c7d44445f", "3, 20, c7bc1701fe0bb7de"})
+  @CsvSource({"1, 3, 12aa32128d8d7685", "2, 3, 190f0ef6f56ea777", "3, 20, 6f177e665cde91c4"})
   void storesTheEntriesManifestsAndLedgerOfTheDecodingEditor(
       int seed, int maxPackCommits, String expectedHash) {
-    random = new Random(seed);
-    for (int index = 0; index < TABLE_COUNT + DATASET_COUNT; index++) {
-      tables.add(warehouse.createTable("D" + Math.max(0, index - TABLE_COUNT), "T" + index));
-    }
+    createTables(seed);
     HeadEditor editor = warehouse.openEditor();
     for (int packIndex = 0; packIndex < PACK_COUNT; packIndex++) {
       for (int count = random.nextInt(maxPackCommits); count >= 0; count--) {
@@ -84,20 +88,65 @@ class EditorCompatibilityTest {
     assertThat(hasher.hash().toString()).startsWith(expectedHash);
   }
 
+  /** Cleanup trusts these facts, which an append derives from the bytes of the old children. */
+  @Test
+  void describesEachSubtreeInItsReferenceAcrossCheckpoints() {
+    createTables(/* seed= */ 4);
+    attachesCompactions = true;
+    for (int packIndex = 0; packIndex < PACK_COUNT; packIndex++) {
+      HeadEditor editor = warehouse.openEditor();
+      applyRandomCommit(editor);
+      applyRandomCommit(editor);
+      warehouse.publish(editor.seal());
+      if (packIndex % 10 == 5) {
+        warehouse.commit(new Change.Checkpoint(warehouse.getPointer().getSequence() - 3, 0));
+      } else if (packIndex % 10 == 9) {
+        assertSubtreeFacts(warehouse.createColdReader(), warehouse.getPointer().head());
+      }
+    }
+    assertThat(warehouse.getPointer().head().checkpointBytes()).isPositive();
+  }
+
+  private static void assertSubtreeFacts(NodeReader reader, NodeRef ref) {
+    boolean isCheckpoint = ref.pack().checkpoint();
+    long oldestPack = isCheckpoint ? NodeRef.NONE : ref.pack().sequence();
+    long oldestCheckpoint = isCheckpoint ? ref.pack().sequence() : NodeRef.NONE;
+    long checkpointBytes = isCheckpoint ? ref.length() : 0;
+    for (NodeRef child : reader.readNode(ref).getChildren()) {
+      assertSubtreeFacts(reader, child);
+      oldestPack = Math.min(oldestPack, child.oldestPack());
+      oldestCheckpoint = Math.min(oldestCheckpoint, child.oldestCheckpoint());
+      checkpointBytes += child.checkpointBytes();
+    }
+    assertThat(List.of(ref.oldestPack(), ref.oldestCheckpoint(), ref.checkpointBytes()))
+        .containsExactly(oldestPack, oldestCheckpoint, checkpointBytes);
+  }
+
+  private void createTables(int seed) {
+    random = new Random(seed);
+    for (int index = 0; index < TABLE_COUNT + DATASET_COUNT; index++) {
+      tables.add(warehouse.createTable("D" + Math.max(0, index - TABLE_COUNT), "T" + index));
+    }
+  }
+
   private void applyRandomCommit(HeadEditor editor) {
     dataPack = new DataPack(StagingPrefix.generate(random).getDataPackKey());
     Snapshot latest = editor.getSnapshot(warehouse.createColdReader());
     List<Change> changes = new ArrayList<>();
+    List<TableRead> reads = new ArrayList<>();
+    usesOnlyDataPack = false;
     if (random.nextInt(12) == 0) {
       createCompaction(latest).ifPresent(changes::add);
+    } else if (random.nextBoolean()) {
+      changes.addAll(createAppends(reads));
     } else {
       for (int count = random.nextInt(6); count >= 0; count--) {
         changes.add(createChange());
       }
     }
-    ChangeSet changeSet = ChangeSet.fromBytes(new ChangeSet(changes, ReadSet.EMPTY, "m").toBytes());
+    ChangeSet changeSet = ChangeSet.fromBytes(new ChangeSet(changes, new ReadSet(0, reads), "m").toBytes());
     AttachedPack attached =
-        random.nextBoolean()
+        random.nextBoolean() && (attachesCompactions || !changeSet.isMaintenance())
             ? new AttachedPack(
                 dataPack.getObjectKey(), ByteString.copyFrom(dataPack.finish(ByteString.EMPTY)))
             : null;
@@ -115,6 +164,36 @@ class EditorCompatibilityTest {
   /** A few tables get most commits, so that they fill their groups and reach the index. */
   private TableTarget drawTable() {
     return tables.get(random.nextInt(3) == 0 ? random.nextInt(tables.size()) : random.nextInt(4));
+  }
+
+  /** Returns changes that have an {@link AppendPlan}. A few of them do not fit their table. */
+  private List<Change> createAppends(List<TableRead> reads) {
+    usesOnlyDataPack = true;
+    String dataset = drawTable().name().dataset();
+    List<Change> changes = new ArrayList<>();
+    for (TableTarget table : tables) {
+      if (table.name().dataset().equals(dataset)
+          && random.nextInt(tables.indexOf(table) < 4 || !dataset.equals("D0") ? 2 : 20) == 0) {
+        TableTarget target =
+            switch (random.nextInt(150)) {
+              case 0 -> new TableTarget(table.name(), table.tableId(), /* schemaId= */ 2);
+              case 1 -> new TableTarget(table.name(), /* tableId= */ 7, table.schemaId());
+              case 2 -> new TableTarget(new TableName(dataset, "missing"), table.tableId(), 1);
+              default -> table;
+            };
+        if (random.nextInt(3) == 0) {
+          reads.add(new TableRead(target, List.of(RowPredicate.ALL_ROWS), false));
+        }
+        if (random.nextInt(5) > 0) {
+          changes.add(
+              new Change.WriteRows(
+                  target,
+                  Stream.generate(this::createContent).limit(random.nextInt(1, 4)).toList(),
+                  random.nextBoolean() ? null : KeyHashes.of(random.ints(3)).orElseThrow()));
+        }
+      }
+    }
+    return changes;
   }
 
   private Change createChange() {
@@ -153,7 +232,7 @@ class EditorCompatibilityTest {
     random.nextBytes(content);
     StagingPrefix prefix = StagingPrefix.generate(random);
     FileLocation location =
-        switch (random.nextInt(20)) {
+        switch (usesOnlyDataPack ? -1 : random.nextInt(20)) {
           case 0 -> new FileLocation(prefix.generateFileKey(random), 0, 9, 1, null);
           case 1 -> new FileLocation(prefix.generatePackKey(random), 5, 9, 1, null);
           case 2 -> new FileLocation("s3://b/" + prefix.attemptId() + ".pack", 0, 9, 1, null);
@@ -164,7 +243,7 @@ class EditorCompatibilityTest {
     DataFile file =
         new DataFile(location, 5, 1, List.of(1, 2), List.of(), bounds)
             .withDecodedBytes(random.nextInt(2) * 80L);
-    return random.nextInt(10) == 0 ? file.withImportIds(List.of(random.nextLong())) : file;
+    return !usesOnlyDataPack && random.nextInt(10) == 0 ? file.withImportIds(List.of(random.nextLong())) : file;
   }
 
   private Optional<Change> createCompaction(Snapshot latest) {
