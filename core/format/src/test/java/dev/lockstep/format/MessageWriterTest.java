@@ -43,7 +43,8 @@ class MessageWriterTest {
               generateNumber(),
               change,
               null,
-              new TableManifest.EditHints(random.nextInt(300), random.nextInt(3), random.nextBoolean()));
+              new TableManifest.EditHints(
+                  random.nextInt(300), random.nextInt(3), random.nextBoolean()));
 
       ByteString expected =
           TableProtos.TableManifest.newBuilder()

@@ -2,14 +2,18 @@ package dev.lockstep.commit.outcome;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.lockstep.commit.outcome.OutcomeNodes.Run;
 import dev.lockstep.commit.outcome.OutcomeNodes.RunList;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Head;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -89,17 +93,33 @@ public final class OutcomeIndex {
   }
 
   /**
-   * Returns whether the packs after {@code published}, up to {@code stored}, have an outcome of the
-   * open key {@code keyHash}. This index must have been created from {@code stored}. It loads no
-   * filter, since the id of an unpublished run can be assigned again.
+   * Returns those of the open keys {@code keyHashes} that have an outcome in the packs after {@code
+   * published}, up to {@code stored}. This index must have been created from {@code stored}. It
+   * loads no filter, since the id of an unpublished run can be assigned again.
    */
-  public boolean isAddedBetween(Head published, Head stored, KeyHash keyHash) {
+  public Set<KeyHash> findAddedBetween(Head published, Head stored, Set<KeyHash> keyHashes) {
+    Set<KeyHash> added = new HashSet<>(Sets.intersection(keyHashes, view.recent().keySet()));
+    if (added.size() == keyHashes.size()) {
+      return added;
+    }
     long firstAddedRunId = readRuns(published).getNextRunId();
-    return view.recent().containsKey(keyHash)
-        || readRuns(stored).runs().stream()
+    List<NodeRef> directories =
+        readRuns(stored).runs().stream()
             .filter(run -> run.id() >= firstAddedRunId)
-            .map(run -> reader.read(run.directory(), SortedRun.CODEC))
-            .anyMatch(run -> run.findOutcome(reader, keyHash).isPresent());
+            .map(Run::directory)
+            .toList();
+    // One round of reads for each level, since commits are paused meanwhile.
+    List<NodeRef> blocks =
+        reader.readAll(directories, SortedRun.CODEC).stream()
+            .flatMap(run -> keyHashes.stream().flatMap(keyHash -> run.findBlock(keyHash).stream()))
+            .distinct()
+            .toList();
+    reader.readAll(blocks, OutcomeNodes.OUTCOME_LIST).stream()
+        .flatMap(List::stream)
+        .map(KeyOutcome::keyHash)
+        .filter(keyHashes::contains)
+        .forEach(added::add);
+    return added;
   }
 
   /** Returns false if {@code head} stores no refusal. */

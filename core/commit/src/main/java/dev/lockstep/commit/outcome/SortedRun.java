@@ -58,13 +58,16 @@ record SortedRun(List<KeyHash> firstKeys, List<NodeRef> blocks) {
                 .toList()));
   }
 
-  Optional<KeyOutcome> findOutcome(NodeReader reader, KeyHash keyHash) {
+  /** Returns the only block that can contain {@code keyHash}. */
+  Optional<NodeRef> findBlock(KeyHash keyHash) {
     int searchResult = Collections.binarySearch(firstKeys, keyHash);
     int blockIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
-    if (blockIndex < 0) {
-      return Optional.empty();
-    }
-    return reader.read(blocks.get(blockIndex), OutcomeNodes.OUTCOME_LIST).stream()
+    return blockIndex < 0 ? Optional.empty() : Optional.of(blocks.get(blockIndex));
+  }
+
+  Optional<KeyOutcome> findOutcome(NodeReader reader, KeyHash keyHash) {
+    return findBlock(keyHash).stream()
+        .flatMap(block -> reader.read(block, OutcomeNodes.OUTCOME_LIST).stream())
         .filter(outcome -> outcome.keyHash().equals(keyHash))
         .findFirst();
   }

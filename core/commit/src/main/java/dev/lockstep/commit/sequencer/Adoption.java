@@ -1,5 +1,6 @@
 package dev.lockstep.commit.sequencer;
 
+import com.google.common.collect.ImmutableSet;
 import dev.lockstep.commit.outcome.FilterCache;
 import dev.lockstep.commit.outcome.KeyHash;
 import dev.lockstep.commit.outcome.OutcomeIndex;
@@ -16,6 +17,7 @@ import dev.lockstep.format.root.RootPointer;
 import dev.lockstep.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -77,13 +79,17 @@ record Adoption(
     OutcomeWriter writer =
         new OutcomeWriter(nodeCache, head.outcomes(), context.outcomePolicy(), context.scheduler());
     OutcomeIndex outcomes = new OutcomeIndex(nodeCache, filterCache, writer.listRecent());
+    Set<KeyHash> added =
+        outcomes.findAddedBetween(
+            publishedHead,
+            head,
+            inherited.stream().map(Adoption::hashKey).collect(ImmutableSet.toImmutableSet()));
     List<OpenIntent> adopted =
-        inherited.stream()
-            .filter(
-                intent ->
-                    outcomes.isAddedBetween(
-                        publishedHead, head, KeyHash.of(intent.getIntent().key())))
-            .toList();
+        inherited.stream().filter(intent -> added.contains(hashKey(intent))).toList();
     return new Adoption(root, writer, outcomes, adopted);
+  }
+
+  private static KeyHash hashKey(OpenIntent intent) {
+    return KeyHash.of(intent.getIntent().key());
   }
 }

@@ -15,10 +15,8 @@ import dev.lockstep.commit.sequencer.screen.OrderedScreen;
 import dev.lockstep.commit.sequencer.screen.Reservations;
 import dev.lockstep.commit.sequencer.screen.WriteLog;
 import dev.lockstep.common.ErrorCode;
-import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.ChangeRefusedException;
 import dev.lockstep.format.edit.HeadEditor;
-import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.edit.PositionMovedException;
 import dev.lockstep.format.edit.SealedPack;
 import dev.lockstep.format.pack.NodeReader;
@@ -219,8 +217,7 @@ final class BatchBuilder {
     try {
       OrderedScreen.checkReads(commit, writeLog, editor.getSnapshot(reader));
       context.scheduler().markComputation();
-      version =
-          editor.apply(commit.changes(), context.clusterClock().getTime(), reader);
+      version = editor.apply(commit.changes(), context.clusterClock().getTime(), reader);
     } catch (OrderedScreen.UndecidedException _) {
       intent.cancelDeciding();
       reservations.recordRound(intent.getIntent(), commit.changeSet(), commit.validatedVersion());

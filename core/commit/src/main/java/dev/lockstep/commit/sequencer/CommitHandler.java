@@ -1,6 +1,5 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.lockstep.commit.request.ValidationLoop.getCheckedVersion;
 
@@ -29,6 +28,7 @@ import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.edit.AttachedPack;
 import dev.lockstep.format.edit.HeadEditor;
+import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.NodeNotCachedException;
 import dev.lockstep.format.pack.NodeReader;

@@ -1,12 +1,11 @@
 package dev.lockstep.commit.sequencer;
 
-import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.commit.proto.CommitProtos.LockedRow;
 import dev.lockstep.commit.proto.CommitProtos.SequencerResponse;
 import dev.lockstep.commit.sequencer.screen.LoggedCommit;
 import dev.lockstep.commit.sequencer.screen.Probe;
 import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.edit.AttachedPack;
+import dev.lockstep.format.edit.HeadEditor.KeyedChanges;
 import dev.lockstep.format.pack.PinnedNodes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

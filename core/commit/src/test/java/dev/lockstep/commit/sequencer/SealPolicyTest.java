@@ -6,7 +6,6 @@ import dev.lockstep.commit.sequencer.screen.ExpectedReruns;
 import dev.lockstep.commit.testing.TestCommits;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.data.DataPack;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SealPolicyTest {

@@ -1,24 +1,25 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.table.ManifestAppender;
+
 import dev.lockstep.format.filter.KeyHashes;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.table.Sequences;
-import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.table.EncodedContents;
-import java.util.ArrayList;
 import dev.lockstep.format.pack.MessageReader;
-import dev.lockstep.format.table.TableEditor;
-import dev.lockstep.format.tree.EncodedTree;
+import dev.lockstep.format.pack.MessageWriter;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.pack.NodeWriter;
 import dev.lockstep.format.root.Relation;
-import dev.lockstep.format.table.LazyEntry;
 import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
+import dev.lockstep.format.table.LazyEntry;
+import dev.lockstep.format.table.ManifestAppender;
+import dev.lockstep.format.table.Sequences;
+import dev.lockstep.format.table.TableEditor;
+import dev.lockstep.format.tree.EncodedTree;
+import java.util.ArrayList;
 import java.util.List;
-import dev.lockstep.format.pack.MessageWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies an {@link AppendPlan}. It stores what {@link RootEditor} would, and leaves every refusal to
- * that. Not thread-safe.
+ * Applies an {@link AppendPlan}. It stores what {@link RootEditor} would, and leaves every refusal
+ * to that. Not thread-safe.
  */
 final class AppendEditor {
   private static final int TYPICAL_ENTRY_BYTES = 400;

@@ -1,23 +1,25 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.schema.TableName;
-import java.util.Set;
-import com.google.protobuf.ByteString;
-import java.util.HashSet;
+
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import dev.lockstep.format.change.TableTarget;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.proto.RootProtos;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.table.EncodedContents;
+
+import com.google.protobuf.ByteString;
 import dev.lockstep.format.FeatureSet;
 import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
+import dev.lockstep.format.change.TableRead;
+import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.filter.KeyHashes;
-import java.util.ArrayList;
-import dev.lockstep.format.table.EncodedContent;
-import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.pack.MessageWriter;
+import dev.lockstep.format.proto.RootProtos;
+import dev.lockstep.format.root.Dataset;
+import dev.lockstep.format.schema.TableName;
+import dev.lockstep.format.table.EncodedContent;
+import dev.lockstep.format.table.EncodedContents;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A commit that only adds small entries to tables of one dataset, with all files in one pack. Its
@@ -148,7 +150,9 @@ public final class AppendPlan {
         .writeRawVarint(entryCount);
   }
 
-  /** Returns the contents of the write at {@code index}, with the attached pack at that location. */
+  /**
+   * Returns the contents of the write at {@code index}, with the attached pack at that location.
+   */
   List<EncodedContent> moveContents(int index, String newObjectKey, long packOffset) {
     List<EncodedContent> contents = new ArrayList<>();
     for (EncodedContent content :

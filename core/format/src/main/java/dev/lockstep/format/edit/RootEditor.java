@@ -360,7 +360,11 @@ final class RootEditor {
             findLocation(content).equals(findLocation(first.content()))
                 ? editor.addEquivalent(first, content)
                 : editor.addReplacement(
-                    removed, content, first.sequence(), getOutputVersion(content), first.position()));
+                    removed,
+                    content,
+                    first.sequence(),
+                    getOutputVersion(content),
+                    first.position()));
       }
       return;
     }
@@ -369,7 +373,9 @@ final class RootEditor {
         && removed.getFirst().decode().isDelete()
         && compact.contents().size() == 1
         && compact.contents().getFirst() instanceof EntryContent.EqualityDelete copy) {
-      countAddedEntry(editor.addMovedDelete(removed.getFirst().decode(), copy, sequence, getOutputVersion(copy)));
+      countAddedEntry(
+          editor.addMovedDelete(
+              removed.getFirst().decode(), copy, sequence, getOutputVersion(copy)));
       return;
     }
     long position = compact.getFirstPosition();

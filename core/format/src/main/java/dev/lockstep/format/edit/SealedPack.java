@@ -1,9 +1,9 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.change.ChangeSet;
-import dev.lockstep.format.change.Change;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import dev.lockstep.format.change.Change;
+import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.pack.NodeBatch;
 import dev.lockstep.format.pack.NodeCache;
 import dev.lockstep.format.pack.PackId;
@@ -41,12 +41,15 @@ public final class SealedPack {
       PackWriter pack,
       PackSummary summary,
       Map<String, Optional<Dataset>> changedDatasets,
-      List<ChangeSet> changeSets, List<Supplier<List<EmbeddedFile>>> filesByCommit) {
+      List<ChangeSet> changeSets,
+      List<Supplier<List<EmbeddedFile>>> filesByCommit) {
     this.pack = pack;
     this.summary = summary;
     this.changedDatasets = changedDatasets;
     this.changeSets = changeSets;
-    this.files = Suppliers.memoize(() -> filesByCommit.stream().flatMap(commit -> commit.get().stream()).toList());
+    this.files =
+        Suppliers.memoize(
+            () -> filesByCommit.stream().flatMap(commit -> commit.get().stream()).toList());
     this.nodes = Suppliers.memoize(pack::getNodes);
   }
 
@@ -66,8 +69,10 @@ public final class SealedPack {
           pack.toBytes(pack.getCheckpointId(), ByteString.EMPTY));
     }
     byte[] content = pack.toBytes(pack.getPackId(), summary.toBytes());
-    getFiles().forEach(
-        file -> file.content().copyTo(content, Math.toIntExact(file.description().getOffset())));
+    getFiles()
+        .forEach(
+            file ->
+                file.content().copyTo(content, Math.toIntExact(file.description().getOffset())));
     objects.put(pack.getPackId().getObjectKey(), content);
     return objects;
   }

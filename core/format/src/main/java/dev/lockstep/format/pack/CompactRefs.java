@@ -1,13 +1,13 @@
 package dev.lockstep.format.pack;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.proto.PackProtos;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.lockstep.format.proto.PackProtos;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes each reference of a list relative to the previous one. pack.proto defines the layout, and
@@ -79,7 +79,10 @@ public final class CompactRefs {
     return refs.build();
   }
 
-  /** Reads the first field of a {@code node}, without an object for each child. Null if it is another. */
+  /**
+   * Reads the first field of a {@code node}, without an object for each child. Null if it is
+   * another.
+   */
   public static @Nullable EncodedChildren scanChildren(MessageReader node) {
     if (node.readFieldNumber() != PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER) {
       return null;
@@ -103,7 +106,8 @@ public final class CompactRefs {
       var _ = input.readFixed32();
       if ((header & SUBTREE_FLAG) != 0) {
         oldestPack = Math.min(oldestPack, NodeRef.decodeAge(sequence, input.readVarint()));
-        oldestCheckpoint = Math.min(oldestCheckpoint, NodeRef.decodeAge(sequence, input.readVarint()));
+        oldestCheckpoint =
+            Math.min(oldestCheckpoint, NodeRef.decodeAge(sequence, input.readVarint()));
         checkpointBytes += input.readVarint();
       } else if (isCheckpoint) {
         oldestCheckpoint = Math.min(oldestCheckpoint, sequence);
@@ -113,7 +117,8 @@ public final class CompactRefs {
       }
     }
     PackId lastPack = new PackId(isCheckpoint, epoch, sequence);
-    return new EncodedChildren(range, count, lastPack, oldestPack, oldestCheckpoint, checkpointBytes);
+    return new EncodedChildren(
+        range, count, lastPack, oldestPack, oldestCheckpoint, checkpointBytes);
   }
 
   private static NodeRef readRef(MessageReader input, PackId previous) {

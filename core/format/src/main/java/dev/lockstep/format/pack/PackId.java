@@ -1,6 +1,5 @@
 package dev.lockstep.format.pack;
 
-import com.google.common.primitives.Longs;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

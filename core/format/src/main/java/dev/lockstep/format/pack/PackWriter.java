@@ -1,8 +1,8 @@
 package dev.lockstep.format.pack;
-import dev.lockstep.format.proto.PackProtos;
 
 import com.google.protobuf.ByteString;
 import dev.lockstep.format.Checksums;
+import dev.lockstep.format.proto.PackProtos;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -154,12 +154,14 @@ public final class PackWriter {
 
     @Override
     public NodeRef writeExtended(EncodedChildren kept, List<NodeRef> added, MessageWriter payload) {
-      int valueStart = envelope.clear().startDelimited(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER);
+      int valueStart =
+          envelope.clear().startDelimited(PackProtos.Node.COMPACT_CHILDREN_FIELD_NUMBER);
       MessageReader range = kept.range();
       envelope.writeRawBytes(range.getArray(), range.getPosition(), range.getEnd());
       CompactRefs.writeRefs(envelope, added, kept.lastPack());
       envelope.finishDelimited(valueStart);
-      envelope.writeBytes(PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload.getArray(), 0, payload.getSize());
+      envelope.writeBytes(
+          PackProtos.Node.PAYLOAD_FIELD_NUMBER, payload.getArray(), 0, payload.getSize());
       NodeRef ref = appendBytes(pack, scope, envelope.getArray(), 0, envelope.getSize(), added);
       return new NodeRef(
           ref.pack(),

@@ -150,7 +150,7 @@ public final class EncodedContent {
     return isDelete() || FileLocation.isPacked(objectKey);
   }
 
- /** Returns the {@link FileEntry#epochSecond} of a user's entry that is added at that time. */
+  /** Returns the {@link FileEntry#epochSecond} of a user's entry that is added at that time. */
   public long getEntryTime(long epochSecond) {
     return isDelete() || !isBacklog() || mayHaveClientDescription() ? epochSecond : 0;
   }

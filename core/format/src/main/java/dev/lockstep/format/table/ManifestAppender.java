@@ -1,15 +1,4 @@
 package dev.lockstep.format.table;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.format.pack.NodeRef;
-import dev.lockstep.format.pack.EncodedChildren;
-import dev.lockstep.format.pack.MessageReader;
-import dev.lockstep.format.pack.MessageWriter;
-import dev.lockstep.format.pack.NodeWriter;
-import dev.lockstep.format.pack.CompactRefs;
-import static java.util.Objects.requireNonNull;
-import dev.lockstep.format.pack.NodeReader;
-import java.util.List;
-import dev.lockstep.format.proto.PackProtos;
 
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
@@ -25,6 +14,18 @@ import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_FIELD_N
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_ID_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.format.pack.CompactRefs;
+import dev.lockstep.format.pack.EncodedChildren;
+import dev.lockstep.format.pack.MessageReader;
+import dev.lockstep.format.pack.MessageWriter;
+import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
+import dev.lockstep.format.pack.NodeWriter;
+import dev.lockstep.format.proto.PackProtos;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The common case of {@link TableEditor}, without its objects: a few packed entries join the recent
@@ -72,7 +73,8 @@ public final class ManifestAppender {
         case BACKLOG_FIELD_NUMBER -> backlog = fields.readVarint();
         case GROUP_COUNT_FIELD_NUMBER -> groupCount = (int) fields.readVarint();
         case SCHEMA_ID_FIELD_NUMBER -> schemaId = (int) fields.readVarint();
-        case MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER -> minCompatibleSchemaId = (int) fields.readVarint();
+        case MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER ->
+            minCompatibleSchemaId = (int) fields.readVarint();
         case HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER ->
             hasGroupableRecentEntries = fields.readVarint() != 0;
         // These describe the previous commit.

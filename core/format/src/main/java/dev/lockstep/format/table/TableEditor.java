@@ -230,7 +230,8 @@ public final class TableEditor {
   }
 
   /** Adds the {@code copy} of a removed {@code delete}, which is due at the same time. */
-  public FileEntry addMovedDelete(FileEntry delete, EntryContent copy, long sequence, long objectVersion) {
+  public FileEntry addMovedDelete(
+      FileEntry delete, EntryContent copy, long sequence, long objectVersion) {
     FileEntry entry =
         new FileEntry(
             allocateId(), sequence, delete.position(), objectVersion, copy, delete.epochSecond());
@@ -255,7 +256,9 @@ public final class TableEditor {
     backlog += entry.isBacklog() ? 1 : 0;
     modified = true;
     byte[] payload = entry.toProto().toByteArray();
-    entrySet.addEntry(writer.writeEncoded(List.of(), payload, 0, payload.length), LazyEntry.of(entry).isPackedOrPredicate());
+    entrySet.addEntry(
+        writer.writeEncoded(List.of(), payload, 0, payload.length),
+        LazyEntry.of(entry).isPackedOrPredicate());
   }
 
   /** Removes the entries among {@code keys} that exist, and returns them. */
@@ -291,7 +294,8 @@ public final class TableEditor {
             backlog,
             writeLastChange(),
             sharedEntries,
- new TableManifest.EditHints(schemaId, minCompatibleSchemaId, entrySet.hasGroupableRecentEntries()));
+            new TableManifest.EditHints(
+                schemaId, minCompatibleSchemaId, entrySet.hasGroupableRecentEntries()));
     return writer.writeEncoded(manifest.getChildren(), manifest.writePayload(buffer.clear()));
   }
 

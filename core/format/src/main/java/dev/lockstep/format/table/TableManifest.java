@@ -1,18 +1,18 @@
 package dev.lockstep.format.table;
 
-import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER;
-import static dev.lockstep.format.proto.TableProtos.TableManifest.MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER;
-import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_ID_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_CHILD_COUNT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.ADDED_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.BACKLOG_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.CONTENT_VERSION_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.GROUP_COUNT_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_GROUPABLE_RECENT_ENTRIES_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.HAS_INDEX_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.KEY_HASHES_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.MIN_COMPATIBLE_SCHEMA_ID_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_CONTENT_VERSION_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.PARENT_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_CHANGED_FIELD_NUMBER;
+import static dev.lockstep.format.proto.TableProtos.TableManifest.SCHEMA_ID_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SHARED_BEFORE_VERSION_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.SHARED_FROM_KEY_FIELD_NUMBER;
 import static dev.lockstep.format.proto.TableProtos.TableManifest.TABLE_ID_FIELD_NUMBER;
@@ -65,8 +65,8 @@ public record TableManifest(
    *
    * @param hasGroupableRecentEntries whether every recent entry may join a group
    */
-  public record EditHints(int schemaId, int minCompatibleSchemaId, boolean hasGroupableRecentEntries) {
-  }
+  public record EditHints(
+      int schemaId, int minCompatibleSchemaId, boolean hasGroupableRecentEntries) {}
 
   /**
    * The latest user commit to the table. Maintenance copies it unchanged, so the chain of parents
@@ -185,7 +185,7 @@ public record TableManifest(
         backlog,
         new LastChange(version, schemaChanged, added, keyHashes, parent, parentVersion),
         sharedBeforeVersion == 0 ? null : new SharedEntries(sharedBeforeVersion, sharedFromKey),
- new EditHints(schemaId, minCompatibleId, isGroupable));
+        new EditHints(schemaId, minCompatibleId, isGroupable));
   }
 
   MessageWriter writePayload(MessageWriter message) {

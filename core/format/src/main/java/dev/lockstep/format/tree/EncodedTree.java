@@ -179,7 +179,12 @@ public final class EncodedTree<V> {
         int middle = (low + high) >>> 1;
         int order =
             Arrays.compareUnsigned(
-                array, ranges[2 * middle], ranges[2 * middle + 1], key.getArray(), key.getPosition(), key.getEnd());
+                array,
+                ranges[2 * middle],
+                ranges[2 * middle + 1],
+                key.getArray(),
+                key.getPosition(),
+                key.getEnd());
         if (order == 0) {
           return middle;
         }
@@ -196,7 +201,8 @@ public final class EncodedTree<V> {
     boolean hasValue(int index, MessageReader value) {
       int start = ranges[2 * (keyCount + index)];
       int end = ranges[2 * (keyCount + index) + 1];
-      return Arrays.equals(array, start, end, value.getArray(), value.getPosition(), value.getEnd());
+      return Arrays.equals(
+          array, start, end, value.getArray(), value.getPosition(), value.getEnd());
     }
 
     V decodeValue(int index) {

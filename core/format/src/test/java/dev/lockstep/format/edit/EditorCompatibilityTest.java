@@ -1,8 +1,5 @@
 package dev.lockstep.format.edit;
-import dev.lockstep.format.change.TableRead;
-import dev.lockstep.format.pack.NodeRef;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +10,7 @@ import dev.lockstep.format.TestWarehouse;
 import dev.lockstep.format.change.Change;
 import dev.lockstep.format.change.ChangeSet;
 import dev.lockstep.format.change.ReadSet;
+import dev.lockstep.format.change.TableRead;
 import dev.lockstep.format.change.TableTarget;
 import dev.lockstep.format.data.DataPack;
 import dev.lockstep.format.data.StagingPrefix;
@@ -24,6 +22,7 @@ import dev.lockstep.format.filter.RowPredicate;
 import dev.lockstep.format.filter.Value;
 import dev.lockstep.format.ledger.ObjectLedger;
 import dev.lockstep.format.pack.NodeReader;
+import dev.lockstep.format.pack.NodeRef;
 import dev.lockstep.format.root.Dataset;
 import dev.lockstep.format.root.Head;
 import dev.lockstep.format.root.Relation;
@@ -45,6 +44,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,7 +64,9 @@ class EditorCompatibilityTest {
   private DataPack dataPack;
   private boolean usesOnlyDataPack;
 
-  /** The old editor gave their pack a second ledger record. No compactor of its release did that. */
+  /**
+   * The old editor gave their pack a second ledger record. No compactor of its release did that.
+   */
   private boolean attachesCompactions;
 
   /** From four commits in a pack on, the old editor had fewer groups, so only entries compare. */
@@ -144,7 +146,8 @@ class EditorCompatibilityTest {
         changes.add(createChange());
       }
     }
-    ChangeSet changeSet = ChangeSet.fromBytes(new ChangeSet(changes, new ReadSet(0, reads), "m").toBytes());
+    ChangeSet changeSet =
+        ChangeSet.fromBytes(new ChangeSet(changes, new ReadSet(0, reads), "m").toBytes());
     AttachedPack attached =
         random.nextBoolean() && (attachesCompactions || !changeSet.isMaintenance())
             ? new AttachedPack(
@@ -243,7 +246,9 @@ class EditorCompatibilityTest {
     DataFile file =
         new DataFile(location, 5, 1, List.of(1, 2), List.of(), bounds)
             .withDecodedBytes(random.nextInt(2) * 80L);
-    return !usesOnlyDataPack && random.nextInt(10) == 0 ? file.withImportIds(List.of(random.nextLong())) : file;
+    return !usesOnlyDataPack && random.nextInt(10) == 0
+        ? file.withImportIds(List.of(random.nextLong()))
+        : file;
   }
 
   private Optional<Change> createCompaction(Snapshot latest) {

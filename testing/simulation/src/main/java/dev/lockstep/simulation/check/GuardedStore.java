@@ -1,9 +1,6 @@
 package dev.lockstep.simulation.check;
+
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
 
 import dev.lockstep.commit.retention.VersionSet;
 import dev.lockstep.format.data.StagingPrefix;
@@ -12,14 +9,21 @@ import dev.lockstep.simulation.runtime.EventLoop;
 import dev.lockstep.storage.DeleteFailure;
 import dev.lockstep.storage.ForwardingObjectStore;
 import dev.lockstep.storage.InMemoryObjectStore;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** The true object store. It checks every PUT against the intents, and every deletion against what is needed at that moment. */
+/**
+ * The true object store. It checks every PUT against the intents, and every deletion against what
+ * is needed at that moment.
+ */
 public final class GuardedStore extends ForwardingObjectStore {
   /** Small, so that every listing has several pages. */
   private static final int PAGE_SIZE = 40;
@@ -68,7 +72,10 @@ public final class GuardedStore extends ForwardingObjectStore {
             content, 0, Math.min(content.length, MAX_SEARCHED_BYTES), StandardCharsets.ISO_8859_1);
     Stream.concat(
             // Cleanup's probe of the store's clock belongs to no attempt.
-            StagingPrefix.findOwner(key).filter(_ -> key.endsWith(StagingPrefix.PACK_SUFFIX)).map(StagingPrefix::attemptId).stream(),
+            StagingPrefix.findOwner(key)
+                .filter(_ -> key.endsWith(StagingPrefix.PACK_SUFFIX))
+                .map(StagingPrefix::attemptId)
+                .stream(),
             ROW_ATTEMPT_ID.matcher(text).results().map(row -> requireNonNull(row.group(1))))
         .forEach(
             attemptId ->

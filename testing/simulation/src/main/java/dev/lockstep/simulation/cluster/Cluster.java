@@ -164,7 +164,10 @@ public final class Cluster {
             sendRequest(
                 source,
                 targetIndex,
-                node -> node.commits().getSequencerService().handleRequest(adapter.adaptRequest(request, node)));
+                node ->
+                    node.commits()
+                        .getSequencerService()
+                        .handleRequest(adapter.adaptRequest(request, node)));
     SimulatedProcess target = getProcess(targetIndex);
     if (!resetsConnections || !target.isAlive()) {
       return call.get();
