@@ -54,7 +54,25 @@ The exact conflict check would only repeat what the next execution does, so a pu
 Read sets dropped the SQL of a condition when they were encoded, and pending results carried it in a commit message. It now has a field, so a branch's reads are as exact after a day as in memory.
 `Workspace.getSnapshot()` now records each definition that is looked up. The callers that record something narrower say so by calling `getUnobservedSnapshot()`.
 
+## Measurements
+
+`clients/python/benchmarks/measure_branches.py` updates 2 million of 4 million rows on a branch, and checks the late rows and the total afterwards. Each writer commits one late row every 0.2 s.
+Three one-node clusters with the `s3` store profile shared an otherwise idle machine of 32 cores. Milliseconds for `PUBLISH BRANCH … KEEP NEW ROWS`, as median and range of three runs:
+
+| Case | 1 writer | 40 writers | 1 writer, primary key |
+|---|---|---|---|
+| 4 s after the update | 159 (92 to 208) | 429 (401 to 447) | 213 (197 to 378) |
+| At once | 141 (81 to 166) | 527 (399 to 562) | 481 (454 to 511) |
+| 4 s after a `CLUSTER BY`, which merges late rows with older ones | 85 (60 to 102) | 350 (283 to 405) | Not finished within the run's timeout |
+
+No late row was lost. With 40 writers, the slowest commit during a publication took 0.85 to 1.99 times the p99 from before the branch, which was 91 to 131 ms.
+
+**A publication that follows a rewrite closely pays for the comparison**, because no stored check covers the rewrite yet. A keyed table of 2 million rows, on two cores of a busy machine,
+took 11.5 s to publish 4 s after its `CLUSTER BY`, and 0.52 and 0.63 s after 30 s. The slowest other commit during the 11.5 s took 276 ms.
+Compaction could record that a rewrite preserves rows, so that a check skips it while the history is retained. That is not built.
+
 ## Tests
 
 `BranchModelTest` compares random histories with a three-way merge of multisets, on unkeyed, keyed and `LATEST BY` tables with a view, deletion vectors, checks, reverts and expiry.
 `BranchStorageTest` covers cleanup, `verify`, a backup and a catalog restore. `chaos` corrects rows beside late appends in every run.
+One run with `--faults every-role-kill,catalog-restore,two-node-kill` had no violation in 329 checks of branches.

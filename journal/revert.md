@@ -8,6 +8,7 @@ Undoing one duplicated batch of 1,000 rows took seven statements and 37 s on 4 m
 
 **Compute the commit's effect from the two versions around it, and write the inverse as ordinary rows and deletes.** The comparison is restricted to the bounds of the commit's entries; for appends it reads only their files.
 A table without a key deletes by value, which removes all equal rows, so the revert writes the other copies again.
+The same batch now takes one statement and 146 to 214 ms, in six runs of [`measure_branches.py`](branches.md#measurements).
 
 | Option | Verdict |
 |---|---|
