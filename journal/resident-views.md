@@ -10,7 +10,7 @@ Twelve one-core machines [did not hold](shards-on-machines.md) the busiest datas
 ## One mechanism
 
 Both now start from an aggregate of an earlier version, and add the rows of the commits since. Resident rows already had exact versions for 90 s. `CommitLog` adds what those commits may have deleted, and a `CommitRange` scans what they added.
-If the rows have been evicted meanwhile, or a commit was not stored, it reads the commits' files.
+It retains those runs when it opens. If they are gone, or a commit was not stored, it reads the commits' files [only while the statement's version has them](bugs/delta-reads-deleted-files.md); otherwise the aggregate is not used.
 
 | Question | Choice | Rejected, and not built |
 |---|---|---|
@@ -83,6 +83,8 @@ A node's 0.29 cores in the second column. The limit for its 85,000 events and 24
 ## Tests
 
 `ResidentAggregateTest` compares both mechanisms with an engine that reads only files, under deletes of every kind, updates that move rows between tenants, backfills, compaction and old versions. It asserts how many scans used them, and that 200,000 rows are loaded once.
+It caught each of three planted bugs: a view's scan that ignores deletes (3 cases of 3), a period that ignores them (2), and a scan below the view's floor (3).
+`lockstep chaos` fails unless a resident view was scanned. A run with kills, pauses and a split had 370 such scans and no violation.
 
 ## Left to do
 

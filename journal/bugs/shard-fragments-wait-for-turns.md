@@ -9,7 +9,7 @@ The coordinator spent 1.95 s of that in the queue of `SlotScheduler`, for its ow
 and each turn passes through the JVM's run queue, behind work that holds no slot and is not preempted, such as following commits. The token of those statements is also the dominant tenant, which parks before each turn.
 So all fragments of a node advance together and few finish. Retries, hedges (2.9 a second) and repeats after a refusal (6.2 a second, of 28 fragments) add more.
 
-**Fix.** The fragments do less: they [reuse the results of whole minutes](../resident-views.md), and take about 17 ms of CPU time instead of 110. The rest of the node is a third less busy.
+**Fix.** The fragments do less: they [reuse the results of whole minutes](../resident-views.md), which cut the median of those statements from 236 to 37 ms on pinned processes. The rest of the node is a third less busy.
 On 24 such machines no statement failed afterwards. The scheduler is unchanged, so the suspected cause was neither confirmed nor removed: a statement that takes seconds still gets few turns on a saturated node.
 
 **Test.** `ResidentAggregateTest` counts the reused results.

@@ -14,7 +14,9 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.FileLocation;
 import dev.lockstep.scan.ScanCounters.Counter;
 import dev.lockstep.scan.column.DecodedColumn;
+import dev.lockstep.scan.resident.CommitRange;
 import dev.lockstep.scan.resident.ResidentLimits;
+import dev.lockstep.scan.resident.ResidentPeriods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,15 +103,43 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(checkScan(createPanel(2_000, ID, AMOUNT))).isTrue();
   }
 
-  @Test
-  void ignoresCompaction() {
-    runDashboard(10, 40, 5);
+  private void compactAllFiles() {
     List<FileEntry> inputs = history.getTable().listEntries(Filter.all());
     List<Object[]> rows = new ArrayList<>();
     for (List<Object> row : readFiles(createRequest(Filter.all(), TENANT, ID, TIME))) {
       rows.add(createRow((Long) row.get(0), (Long) row.get(1), (Long) row.get(2)));
     }
     history.commit(history.createCompaction(inputs, List.of(history.stageRows(rows, 500))));
+  }
+
+  @Test
+  void readsAddedRowsFromFilesOnlyWhileTheirVersionHasThem() {
+    runDashboard(10, 40, 5);
+    Filter times = selectTimesFrom(now - 2 * MINUTE);
+    ResidentPeriods earlier = findPeriods(createRequest(times, ID));
+    assertThat(earlier.listPeriods()).isNotEmpty();
+    commitRows(30, now);
+    ScanRequest uncompacted = createRequest(times, ID);
+    compactAllFiles();
+    ScanRequest compacted = createRequest(times, ID);
+    CommitRange commits = findPeriods(compacted).findCommits(earlier.getVersion());
+    Scan opened = commits.tryOpenScan(this, compacted);
+
+    resident.clearCaches();
+
+    assertThat(readRows(opened)).hasSize(30);
+    assertThat(readRows(commits.tryOpenScan(this, uncompacted))).hasSize(30);
+    assertThat(commits.tryOpenScan(this, compacted)).isNull();
+  }
+
+  private ResidentPeriods findPeriods(ScanRequest request) {
+    return resident.getFragmentScans().findPeriods(this, request, 1).orElseThrow();
+  }
+
+  @Test
+  void ignoresCompaction() {
+    runDashboard(10, 40, 5);
+    compactAllFiles();
     long fetchedBytes = getTotal(Counter.FETCHED_BYTES);
     nanos.addAndGet(Duration.ofSeconds(20).toNanos());
     followCommits(resident);

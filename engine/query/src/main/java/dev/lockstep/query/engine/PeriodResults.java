@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import dev.lockstep.executor.operator.fragment.FirstStage;
 import dev.lockstep.format.filter.Filter;
 import dev.lockstep.query.fragment.FragmentMetrics;
+import dev.lockstep.scan.Scan;
 import dev.lockstep.scan.ScanRequest;
 import dev.lockstep.scan.resident.CommitRange;
 import dev.lockstep.scan.resident.ResidentPeriods;
@@ -13,6 +14,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregation of resident rows by periods of time. It caches the result of each with
@@ -95,12 +98,14 @@ final class PeriodResults {
     byte[] cached = scans.findResult(key);
     long cachedVersion = cached == null ? -1 : Longs.fromByteArray(cached);
     CommitRange commits = cached == null ? null : resident.findCommits(cachedVersion);
+    byte[] added =
+        commits != null && commits.listDeletes(rows).isEmpty()
+            ? tryComputeAddedRows(commits, range)
+            : null;
     byte[] result;
-    if (cached != null && commits != null && commits.listDeletes(rows).isEmpty()) {
+    if (cached != null && added != null) {
       metrics.recordReuse();
       byte[] old = Arrays.copyOfRange(cached, Long.BYTES, cached.length);
-      byte[] added =
-          stage.computeResult(context, range, request -> commits.openScan(context, request));
       result = stage.combineResults(context, Bytes.concat(old, added));
     } else {
       result = stage.computeResult(context, range, context::openScan);
@@ -110,5 +115,23 @@ final class PeriodResults {
       scans.cacheResult(key, Bytes.concat(Longs.toByteArray(resident.getVersion()), result));
     }
     return result;
+  }
+
+  /** Returns null if the rows of {@code commits} cannot be told from the others any more. */
+  private byte @Nullable [] tryComputeAddedRows(CommitRange commits, Filter range) {
+    AtomicBoolean isComplete = new AtomicBoolean(true);
+    byte[] result =
+        stage.computeResult(
+            context,
+            range,
+            request -> {
+              Scan scan = commits.tryOpenScan(context, request);
+              if (scan != null) {
+                return scan;
+              }
+              isComplete.set(false);
+              return context.openScan(request.withEntries(List.of()));
+            });
+    return isComplete.get() ? result : null;
   }
 }

@@ -301,7 +301,7 @@ final class ResidentScan implements Scan {
     return source == null ? null : new Pass(source, createReader(source, columns));
   }
 
-  private record Pass(RunQueue queue, RunReader reader) implements BatchSource {
+  record Pass(RunQueue queue, RunReader reader) implements BatchSource {
     @Override
     public @Nullable Batch readBatch() {
       return reader.readBatch();

@@ -208,6 +208,7 @@ final class ResidentView {
     if (++tickCount >= TICKS_PER_UPDATE
         || environment.limits().isEager()
         || commits == null
+        || !commits.areResident()
         || !commits.listDeletes(selectRows(state.current.shard, state.current.floor)).isEmpty()) {
       tickCount = 0;
       requestUpdate();

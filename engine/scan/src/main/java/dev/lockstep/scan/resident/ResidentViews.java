@@ -101,13 +101,16 @@ final class ResidentViews {
     if (!validKeys.isAll() && !validKeys.mayOverlap(request.filter())) {
       return null;
     }
+    Scan validRows = commits.tryOpenScan(context, request.withAddedFilter(validKeys));
+    if (validRows == null) {
+      return null;
+    }
     Scan validGroups =
         view.openGroups(
             context,
             groups,
             ScanRequest.of(request.table(), rollup.columns(), rollup.filter())
                 .withAddedFilter(validKeys));
-    Scan validRows = commits.openScan(context, request.withAddedFilter(validKeys));
     if (validKeys.isAll()) {
       return new RollupSplit(validGroups, validRows, 0, 0, /* isResident= */ true);
     }

@@ -1,7 +1,10 @@
 package dev.lockstep.scan.resident;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lockstep.scan.filter.CompiledFilter;
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ final class RunQueue implements AutoCloseable {
     final NativeMemory memory;
     final RunList runs = new RunList();
     int nextIndex;
+    boolean isClosed;
 
     UnreadRuns(NativeMemory memory) {
       this.memory = memory;
@@ -25,6 +29,7 @@ final class RunQueue implements AutoCloseable {
 
     @Override
     public synchronized void run() {
+      isClosed = true;
       runs.releaseRuns(memory, nextIndex);
     }
   }
@@ -58,6 +63,26 @@ final class RunQueue implements AutoCloseable {
     }
     queue.close();
     return null;
+  }
+
+  /** Returns a queue of the same runs. This one must be neither read nor closed. */
+  RunQueue copyRuns(CompiledFilter copyFilter) {
+    RunQueue copy = new RunQueue(unread.memory, copyFilter);
+    try {
+      synchronized (unread) {
+        checkState(unread.nextIndex == 0 && !unread.isClosed, "the queue has been read or closed");
+        synchronized (copy.unread) {
+          copy.rowCount = rowCount;
+          for (int index = 0; index < unread.runs.getSize(); index++) {
+            Runs.retainRun(unread.runs.getRun(index));
+            copy.unread.runs.addRun(unread.runs.getRun(index));
+          }
+        }
+      }
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+    return copy;
   }
 
   /** Returns the rows of all runs, whether they match or not. */
