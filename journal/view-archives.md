@@ -37,6 +37,8 @@ A blind delete would lose a late row that arrives between the aggregation and th
 | Divide by time after a conflict | History is ordered by tenant, so each part would scan all of a partition, and an erased vehicle has rows in every part. |
 | **Divide by key, and then by time** | Built. A part's scan and its chance of a conflict both shrink. |
 
+The division stops at a depth of 16, because a writer that keeps adding expired rows with new keys would make it endless.
+
 Rows whose groups the view's TTL would remove at once, such as those of 1970, are deleted without a read. Each commit also merges the stored groups of the bucket at the cutoff; otherwise a daily view would store each group 48 times.
 
 ## Tests

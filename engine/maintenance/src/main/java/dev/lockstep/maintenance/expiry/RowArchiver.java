@@ -1,5 +1,6 @@
 package dev.lockstep.maintenance.expiry;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.lockstep.commit.Attempt;
@@ -67,6 +68,9 @@ public record RowArchiver(
   private static final int MIN_PART_COUNT = 4;
   private static final int MAX_PART_COUNT = 256;
 
+/** A writer that keeps adding expired rows with new keys would make the division endless. */
+private static final int MAX_DIVISION_DEPTH = 16;
+
   /** For rows with one key and one time, which cannot be divided. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
@@ -125,7 +129,7 @@ public record RowArchiver(
         long end = findEndOfOldestFiles(fileCount);
         Filter rows = selectTimesBefore(end);
         RowSample sample = sampleRows(rows);
-        if (!archiveRows(rows, sample)) {
+        if (!archiveRows(List.of(rows), sample)) {
           return Result.FAILED;
         }
         if (end == cutoff || sample.getRowCount() > 0) {
@@ -192,13 +196,13 @@ public record RowArchiver(
       }
     }
 
-    /** Returns false if some of {@code rows} are left. */
-    private boolean archiveRows(Filter rows, RowSample sample) {
+    /** Returns false if some of the rows that satisfy all {@code conditions} are left. */
+ private boolean archiveRows(List<Filter> conditions, RowSample sample) {
       if (sample.getRowCount() == 0) {
         return true;
       }
-      List<Filter> parts =
-          sample.divideRows(
+      Filter rows = Filter.and(conditions);
+List<Filter> parts = conditions.size() > MAX_DIVISION_DEPTH ? List.of() : sample.divideRows(
               Math.clamp(
                   2 * sample.getRowCount() / MAX_COMMIT_ROW_COUNT, MIN_PART_COUNT, MAX_PART_COUNT));
       int attemptCount =
@@ -219,8 +223,8 @@ public record RowArchiver(
       }
       boolean isComplete = true;
       for (Filter part : parts) {
-        Filter partRows = Filter.and(List.of(rows, part));
-        isComplete &= mayContinue() && archiveRows(partRows, sampleRows(partRows));
+        List<Filter> narrowed = ImmutableList.<Filter>builder().addAll(conditions).add(part).build();
+ isComplete &= mayContinue() && archiveRows(narrowed, sampleRows(Filter.and(narrowed)));
       }
       return isComplete;
     }
