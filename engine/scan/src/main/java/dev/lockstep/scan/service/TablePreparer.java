@@ -227,7 +227,10 @@ final class TablePreparer {
       } else if (!file.getFile().hasDeletionVector() || file.peekSegments() != null) {
         // A new deletion vector is no reason to read a file that no scan has.
         ranges.addAll(store.selectRemoteRanges(context, file.listVectorRanges()));
-        decodedFiles.add(file);
+        // A new vector keeps the cached slices of a large table, which whole columns would evict.
+        if (!file.getFile().hasDeletionVector() || !exceedsBudget()) {
+          decodedFiles.add(file);
+        }
       }
       for (PartialAggregate partial : file.getFile().partials()) {
         TableSchema schema = watch.findUsedRollupSchema(partial.rollupId());
@@ -285,8 +288,12 @@ final class TablePreparer {
     return file.level() >= DataFile.MIN_HISTORY_LEVEL
         && !file.hasDeletionVector()
         && view.getPrimaryKey().isEmpty()
-        && view.getRowCount() * watch.getScannedColumnCount() * TYPICAL_VALUE_BYTES
-            > store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
+        && exceedsBudget();
+  }
+
+  private boolean exceedsBudget() {
+    return view.getRowCount() * watch.getScannedColumnCount() * TYPICAL_VALUE_BYTES
+        > store.getMemoryBudget().getCapacityBytes() / BUDGET_DIVISOR;
   }
 
   /** Fetches {@code columns} of as many {@code files} as fit the budget, for {@code decoder}. */

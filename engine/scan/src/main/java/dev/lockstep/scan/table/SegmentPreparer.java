@@ -16,6 +16,7 @@ import dev.lockstep.scan.file.Segment;
 import dev.lockstep.scan.filter.CompiledFilter;
 import dev.lockstep.scan.filter.RowMatcher;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,14 +140,15 @@ final class SegmentPreparer {
       SegmentSplit split, CompiledFilter filter, Map<FileRange, byte[]> chunks, boolean isBulk) {
     List<ColumnRef> columns = new ArrayList<>(outputColumns);
     columns.addAll(deletions.listMissingKeyColumns(split.entry(), split.segment(), filter));
-    Optional<Segment> decoded =
-        budget.runDecoder(
+    Map<FileRange, byte[]> allChunks =
+        isClosed ? chunks : addChunksOfSlice(split.segment(), columns, filter, chunks);
+    Optional<Segment> decoded = budget.runDecoder(
             context,
             isBulk,
             () ->
                 isClosed
                     ? Optional.empty()
-                    : decodeSegment(split.segment(), columns, filter, chunks));
+                    : decodeSegment(split.segment(), columns, filter, allChunks));
     // This may wait for the store, and so holds no core.
     decoded
         .filter(segment -> deletions.needsPreparation(split.entry(), segment))
@@ -156,14 +158,42 @@ final class SegmentPreparer {
         .toList();
   }
 
+  private boolean maySlice(Segment segment) {
+    return lookup != null && (segment.isRowGroupOfLargeFile() || segment.isRunOfPages());
+  }
+
+  /**
+   * A slice also decodes the columns that {@code segment} has cached. Fetching those one by one
+   * would block a decoder's permit.
+   */
+  private Map<FileRange, byte[]> addChunksOfSlice(
+      Segment segment, List<ColumnRef> columns, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
+    if (!maySlice(segment) || !segment.hasDecodedColumn() || requireNonNull(lookup).mustMatch(segment)) {
+      return chunks;
+    }
+    List<ColumnRef> allColumns = new ArrayList<>(columns);
+    filter.collectColumns(segment, allColumns);
+    List<FileRange> ranges =
+        new ArrayList<>(segment.createSlice(0, segment.getRowCount()).listRequiredRanges(allColumns));
+    ranges.removeAll(chunks.keySet());
+    List<FileRange> remote = store.selectRemoteRanges(context, ranges);
+    if (remote.isEmpty()) {
+      return chunks;
+    }
+    Map<FileRange, byte[]> allChunks = new HashMap<>(chunks);
+    allChunks.putAll(
+        context.await(store.fetchContents(context, remote, /* isBulk= */ false, /* writesToDisk= */ true)));
+    return allChunks;
+  }
+
   private Optional<Segment> decodeSegment(
       Segment segment,
       List<ColumnRef> columns,
       CompiledFilter filter,
       Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
-    if (lookup != null && (segment.isRowGroupOfLargeFile() || segment.isRunOfPages())) {
-      Segment slice = createSlice(segment, lookup.bindSegment(context, pinned));
+    if (maySlice(segment)) {
+ Segment slice = createSlice(segment, requireNonNull(lookup).bindSegment(context, pinned));
       if (slice.getRowCount() <= segment.getRowCount() / 2) {
         segment.getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
         pinned = slice.createPinnedView(chunks);
