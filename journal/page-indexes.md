@@ -53,4 +53,26 @@ A tenant's cold 30 days went from 5.3 to 5.6 GETs a file to 4.4 to 5.0, in runs 
 
 **A second key.** Sorting a partition by tenant and vehicle would make one hour of a large tenant read all its months. Row groups therefore stay ordered by tenant and time, and only the rows within each are ordered by vehicle.
 The column is found in the data, as the first whose values repeat and each belong to one tenant, because history is merged before any query. Vehicles that each tenant numbers from 1 are not found.
+It costs size: `event_time` takes 3.3 to 6.3 bytes a row in that order, which is the likely cause of 22.7 bytes a row after tiers against 17.8 without.
 It helps only a tenant with several pages in a file, and only in columns without a dictionary. The probe's tenants, with 750 rows a day, gained nothing; `PageIndexTest` has one that does.
+
+## Where a cold lookup's bytes go
+
+The table has 100 million rows of Zipf tenants, and a small tenant's 30 days are about 30,000 rows in 8 or 9 files. At 22.7 bytes a row, those rows alone take 0.7 MB in all columns.
+
+| For each file | KB |
+|---|--:|
+| Footer | 24 |
+| Page index and block checksums | 88 |
+| The two dictionary chunks of a row group, which are read whole | 134 |
+| Other chunks, whole if the table fits in the memory cache | About 500 |
+
+Selecting pages at the first lookup of a row group, also in a table that fits, was tried in `6c9595a7f` and removed. One run each, on three busy cores with the `s3` profile:
+
+| Variant | Files | Cold: GETs; MB; p50 ms | Then other tenants: GETs; MB | A view with two partial days: GETs; MB |
+|---|--:|--:|--:|--:|
+| **Whole chunks** | 8 | 32; 6.1; 134 | 11; 2.5 | 16; 2.1 |
+| Pages at the first lookup | 9 | 51; 4.0; 151 | 21; 2.4 | 27; 1.4 |
+
+At 200 KB for a request, both cost 1.56 MB for each file. A view of whole days takes one GET for each file and under 0.1 MB in both.
+The target of 0.5 MB in 30 GETs needs two or three files for each tenant, and a layout in which a tenant's columns are adjacent. Neither is built.

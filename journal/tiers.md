@@ -58,6 +58,7 @@ Other nodes would also have to poll 2,000 tables for work. Instead the compactor
 
 With three nodes, files of 2 MiB, a delete each second and one helper killed, the helpers committed 88 of the first 200 seal steps, and one of them 32 tier merges beside the compactor's 48. The totals were right.
 On separate machines, two helpers committed 77 delegated steps beside the compactor's 165 seals. Commits no longer stalled, but the backlog still peaked near 10,000 entries.
+A helper then had one step at a time, and the compactor one for each thread. Each helper now gets as many as the compactor has threads. That was not measured on separate machines.
 
 ## Late rows and TTLs
 

@@ -68,8 +68,8 @@ public record RowArchiver(
   private static final int MIN_PART_COUNT = 4;
   private static final int MAX_PART_COUNT = 256;
 
-/** A writer that keeps adding expired rows with new keys would make the division endless. */
-private static final int MAX_DIVISION_DEPTH = 16;
+  /** A writer that keeps adding expired rows with new keys would make the division endless. */
+  private static final int MAX_DIVISION_DEPTH = 16;
 
   /** For rows with one key and one time, which cannot be divided. */
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -197,14 +197,19 @@ private static final int MAX_DIVISION_DEPTH = 16;
     }
 
     /** Returns false if some of the rows that satisfy all {@code conditions} are left. */
- private boolean archiveRows(List<Filter> conditions, RowSample sample) {
+    private boolean archiveRows(List<Filter> conditions, RowSample sample) {
       if (sample.getRowCount() == 0) {
         return true;
       }
       Filter rows = Filter.and(conditions);
-List<Filter> parts = conditions.size() > MAX_DIVISION_DEPTH ? List.of() : sample.divideRows(
-              Math.clamp(
-                  2 * sample.getRowCount() / MAX_COMMIT_ROW_COUNT, MIN_PART_COUNT, MAX_PART_COUNT));
+      List<Filter> parts =
+          conditions.size() > MAX_DIVISION_DEPTH
+              ? List.of()
+              : sample.divideRows(
+                  Math.clamp(
+                      2 * sample.getRowCount() / MAX_COMMIT_ROW_COUNT,
+                      MIN_PART_COUNT,
+                      MAX_PART_COUNT));
       int attemptCount =
           parts.isEmpty() ? MAX_ATTEMPT_COUNT : sample.getRowCount() > MAX_COMMIT_ROW_COUNT ? 0 : 1;
       for (int index = 0; index < attemptCount && mayContinue(); index++) {
@@ -223,8 +228,9 @@ List<Filter> parts = conditions.size() > MAX_DIVISION_DEPTH ? List.of() : sample
       }
       boolean isComplete = true;
       for (Filter part : parts) {
-        List<Filter> narrowed = ImmutableList.<Filter>builder().addAll(conditions).add(part).build();
- isComplete &= mayContinue() && archiveRows(narrowed, sampleRows(Filter.and(narrowed)));
+        List<Filter> narrowed =
+            ImmutableList.<Filter>builder().addAll(conditions).add(part).build();
+        isComplete &= mayContinue() && archiveRows(narrowed, sampleRows(Filter.and(narrowed)));
       }
       return isComplete;
     }

@@ -142,7 +142,8 @@ final class SegmentPreparer {
     columns.addAll(deletions.listMissingKeyColumns(split.entry(), split.segment(), filter));
     Map<FileRange, byte[]> allChunks =
         isClosed ? chunks : addChunksOfSlice(split.segment(), columns, filter, chunks);
-    Optional<Segment> decoded = budget.runDecoder(
+    Optional<Segment> decoded =
+        budget.runDecoder(
             context,
             isBulk,
             () ->
@@ -167,14 +168,20 @@ final class SegmentPreparer {
    * would block a decoder's permit.
    */
   private Map<FileRange, byte[]> addChunksOfSlice(
-      Segment segment, List<ColumnRef> columns, CompiledFilter filter, Map<FileRange, byte[]> chunks) {
-    if (!maySlice(segment) || !segment.hasDecodedColumn() || requireNonNull(lookup).mustMatch(segment)) {
+      Segment segment,
+      List<ColumnRef> columns,
+      CompiledFilter filter,
+      Map<FileRange, byte[]> chunks) {
+    if (!maySlice(segment)
+        || !segment.hasDecodedColumn()
+        || requireNonNull(lookup).mustMatch(segment)) {
       return chunks;
     }
     List<ColumnRef> allColumns = new ArrayList<>(columns);
     filter.collectColumns(segment, allColumns);
     List<FileRange> ranges =
-        new ArrayList<>(segment.createSlice(0, segment.getRowCount()).listRequiredRanges(allColumns));
+        new ArrayList<>(
+            segment.createSlice(0, segment.getRowCount()).listRequiredRanges(allColumns));
     ranges.removeAll(chunks.keySet());
     List<FileRange> remote = store.selectRemoteRanges(context, ranges);
     if (remote.isEmpty()) {
@@ -182,7 +189,8 @@ final class SegmentPreparer {
     }
     Map<FileRange, byte[]> allChunks = new HashMap<>(chunks);
     allChunks.putAll(
-        context.await(store.fetchContents(context, remote, /* isBulk= */ false, /* writesToDisk= */ true)));
+        context.await(
+            store.fetchContents(context, remote, /* isBulk= */ false, /* writesToDisk= */ true)));
     return allChunks;
   }
 
@@ -193,7 +201,7 @@ final class SegmentPreparer {
       Map<FileRange, byte[]> chunks) {
     Segment pinned = segment.createPinnedView(chunks);
     if (maySlice(segment)) {
- Segment slice = createSlice(segment, requireNonNull(lookup).bindSegment(context, pinned));
+      Segment slice = createSlice(segment, requireNonNull(lookup).bindSegment(context, pinned));
       if (slice.getRowCount() <= segment.getRowCount() / 2) {
         segment.getSliceSlot(lookup).set(slice, slice.estimateSliceBytes());
         pinned = slice.createPinnedView(chunks);
