@@ -24,7 +24,10 @@ final class DifferentialTest {
     Multiset<Counter> counters =
         runSeeds(directory, /* firstSeed= */ 1, SEED_COUNT, /* expectsVectors= */ false);
 
-    assertThat(counters.count(Counter.COMPACTIONS)).isEqualTo(2 * SEED_COUNT);
+    // A history with nested columns may have more than two.
+    assertThat(counters.count(Counter.COMPACTIONS)).isGreaterThanOrEqualTo(2 * SEED_COUNT);
+    assertThat(counters.count(Counter.BATCH_READS)).isGreaterThan(10 * SEED_COUNT);
+    assertThat(counters.count(Counter.TAIL_SCANS)).isPositive();
     assertThat(counters.count(Counter.OLD_VERSION_READS)).isGreaterThan(5 * SEED_COUNT);
     assertThat(counters.count(Counter.RESIDENT_SCANS)).isGreaterThan(10 * SEED_COUNT);
     assertThat(counters.count(Counter.NON_EMPTY_RESULTS)).isGreaterThan(80 * SEED_COUNT);
