@@ -34,6 +34,8 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [commit-rate-limit](commit-rate-limit.md): Where the serial section spends its wall time at 500 to 2,000 commits/s
 - [commit-pipeline](commit-pipeline.md): Applying commits on workers, across the commits of one dataset and across packs
 - [commit-window](commit-window.md): A sliding window of commits, and blocks in the write log
+- [byte-manifests](byte-manifests.md): One thread that copies the writers' bytes, in place of the window
+- [one-request-commits](one-request-commits.md): Opening an attempt with its submit, and refusing late copies
 - [seal-interval](seal-interval.md): Fewer PUTs per commit without a longer tail
 - [sequencer-load](sequencer-load.md): One sequencer at ten times the load
 - [sequencer-overload](sequencer-overload.md): Keeping goodput and fair shares beyond capacity

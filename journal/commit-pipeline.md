@@ -1,5 +1,7 @@
 # A pipeline across datasets and packs
 
+[One thread](byte-manifests.md) has since replaced the workers.
+
 ## Problem
 
 The serial thread needed [600 µs of wall time per commit](commit-rate-limit.md), half of it applying changes or waiting for a worker.

@@ -1,5 +1,7 @@
 # A sliding window instead of groups
 
+[One thread](byte-manifests.md) has since replaced the window.
+
 ## Problem
 
 The sequencer held about 2,000 commits/s with 12 cores idle. It applied [groups](commit-throughput.md) of commits to different datasets. A group lasted as long as its slowest

@@ -38,7 +38,8 @@ Rules for an addition:
 | Files of outliers, and page indexes | Layout of history | Built without a new field: [time-outliers](time-outliers.md), [page-indexes](page-indexes.md) |
 | Partition bounds | Layout of history | Planned |
 | Constant columns, bounds of wide tables | Ingest and the rewrite's data path | Planned |
-| Encoding of a file; write nodes | Commit path | Planned |
+| Encoding of a file | Commit path | Built |
+| Write nodes | Commit path | Not needed: [byte-manifests](byte-manifests.md) added three hints to manifests |
 | Shard key of a table | Resident tables | Planned |
 | Branches and reverts | Transactions | Built without row versions: [branches](branches.md) |
 | Archives of views | Materialized views | Built in format 6: [view-archives](view-archives.md) |

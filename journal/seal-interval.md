@@ -23,7 +23,7 @@ It understated the old p99 by 13 ms.
 | **25** | **Both, and a later marker counts** | **59 / 111** | **1.92** |
 | 28 | Also a third copy of urgent packs | 60 / 110 | 1.95 |
 
-The code uses 27 ms, for a margin. A batch of eight commits is still sealed after 10 ms, and an idle sequencer seals at once.
+The code used 27 ms, for a margin, and 10 ms for a batch of eight commits. [It now uses 20 ms for both](byte-manifests.md). An idle sequencer seals at once.
 
 **A later marker counts.** A restore reads only the newest marker, and that of a later pack of the same epoch names a higher version. So it protects every earlier pack exactly as
 the pack's own marker would, and serves as a free hedge. Each pack still writes its own.

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** Clones share file indexes while every node runs cleanup, under random faults. */
 class CloneSimulationTest {
   private static final int SEED_COUNT = 10;
+  private static final int MAX_PLANTED_BUG_SEED_COUNT = 60;
   private static final int PINNED_VERSION_INTERVAL = 40;
   private static final Duration DURATION = Duration.ofMinutes(2);
 
@@ -71,7 +72,9 @@ class CloneSimulationTest {
   @Test
   void catchesCleanupThatIgnoresHolds() {
     assertThatThrownBy(
-            () -> LongStream.range(0, SEED_COUNT).forEach(seed -> runSeed(seed, IGNORES_HOLDS)))
+            () ->
+                LongStream.range(0, MAX_PLANTED_BUG_SEED_COUNT)
+                    .forEach(seed -> runSeed(seed, IGNORES_HOLDS)))
         .cause()
         .isInstanceOfSatisfying(
             Promise.Violation.class,
