@@ -1,5 +1,7 @@
 package dev.lockstep.benchmark.targets;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteSource;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpEndpoint implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_WRITE_BYTES = 128 << 10;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(25);
 
@@ -52,6 +55,7 @@ final class HttpEndpoint implements AutoCloseable {
   }
 
   private final URI url;
+  private final Set<Channel> busyChannels = ConcurrentHashMap.newKeySet();
   private final IdleConnections<Channel> idleChannels = new IdleConnections<>(IDLE_TIMEOUT);
 
   HttpEndpoint(URI url) {
@@ -84,6 +88,7 @@ final class HttpEndpoint implements AutoCloseable {
     Channel idleChannel = idleChannels.pollConnection();
     Channel channel = idleChannel == null ? openChannel() : idleChannel;
     boolean isReusable = false;
+    busyChannels.add(channel);
     try {
       channel.socket().setSoTimeout(Math.toIntExact(timeout.toMillis()));
       writeRequest(channel, request, bodyBytes > MAX_BUFFERED_BYTES ? timeout : null);
@@ -104,12 +109,26 @@ final class HttpEndpoint implements AutoCloseable {
       idleChannels.closeAll();
       throw new IOException("%s%s failed: %s".formatted(url, path, e), e);
     } finally {
+      busyChannels.remove(channel);
       if (isReusable) {
         idleChannels.releaseConnection(channel);
       } else {
         IdleConnections.closeQuietly(channel);
       }
     }
+  }
+
+  boolean isResponsive() {
+    try {
+      return sendRequest("/health", Map.of(), RequestBody.EMPTY, HEALTH_TIMEOUT, _ -> true);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Makes the requests in progress throw. */
+  void abortRequests() {
+    busyChannels.forEach(IdleConnections::closeQuietly);
   }
 
   @Override

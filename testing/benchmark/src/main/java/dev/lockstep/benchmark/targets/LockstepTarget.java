@@ -50,6 +50,7 @@ public final class LockstepTarget implements Target {
 
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
+  private static final int PEER_CHECK_COUNT = 4;
   private static final String NODE_IMPAIRED_HEADER = "Lockstep-Node-Impaired";
   private static final Duration QUERY_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -137,7 +138,7 @@ public final class LockstepTarget implements Target {
     this.urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
 
-    this.nodes = new NodePool(urls, this::isReady, MonotonicClock.SYSTEM);
+    this.nodes = new NodePool(urls, this::isReady, this::abortIfUnresponsive, MonotonicClock.SYSTEM);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
     this.tenantTokens = new TenantTokens(() -> urls.get(chooseNode(queryNodes, ANY_NODE)), token);
@@ -537,6 +538,13 @@ public final class LockstepTarget implements Target {
           0, e.toString().getBytes(StandardCharsets.UTF_8), node, "", "", Duration.ZERO);
     } finally {
       nodes.recordRequestEnd(node);
+    }
+  }
+
+  /** Like the shipped clients, gives up on a node that answers no health check while another does. */
+  private void abortIfUnresponsive(int node) {
+    if (!httpEndpoints.get(node).isResponsive() && ThreadLocalRandom.current().ints(PEER_CHECK_COUNT, 0, urls.size()).anyMatch(other -> other != node && httpEndpoints.get(other).isResponsive())) {
+      httpEndpoints.get(node).abortRequests();
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.lockstep.benchmark.targets;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.IntConsumer;
+import java.util.Set;
 import dev.lockstep.common.MonotonicClock;
 import java.net.URI;
 import java.time.Duration;
@@ -20,6 +23,7 @@ final class NodePool {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration REPORT_DELAY = Duration.ofMillis(500);
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
   private final List<URI> urls;
@@ -29,9 +33,13 @@ final class NodePool {
   private final AtomicLongArray silenceStartNanos;
 
   private final IntPredicate readinessCheck;
+  private final IntConsumer silenceListener;
+  private final Set<Integer> reportedNodes = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> lastCheckNanosBySuspendedNode = new ConcurrentHashMap<>();
 
-  NodePool(List<URI> urls, IntPredicate readinessCheck, MonotonicClock clock) {
+  /** {@code silenceListener} may block, and runs for a node at most once at a time. */
+  NodePool(List<URI> urls, IntPredicate readinessCheck, IntConsumer silenceListener, MonotonicClock clock) {
+ this.silenceListener = silenceListener;
     this.readinessCheck = readinessCheck;
     this.clock = clock;
     this.urls = List.copyOf(urls);
@@ -74,7 +82,15 @@ final class NodePool {
 
   private boolean isSilent(int node) {
     long startNanos = silenceStartNanos.get(node);
-    return startNanos != NOT_WAITING && clock.getNanos() - startNanos > SILENCE_TIMEOUT.toNanos();
+    long silentNanos = startNanos == NOT_WAITING ? 0 : clock.getNanos() - startNanos;
+    if (silentNanos > REPORT_DELAY.toNanos() && reportedNodes.add(node)) {
+      Thread.startVirtualThread(() -> {
+        silenceListener.accept(node);
+        Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
+        reportedNodes.remove(node);
+      });
+    }
+    return silentNanos > SILENCE_TIMEOUT.toNanos();
   }
 
   void recordRequestStart(int node) {

@@ -159,7 +159,7 @@ class LockstepTargetTest {
         new NodePool(
             List.of(URI.create("http://a.test"), URI.create("http://b.test")),
             _ -> true,
-            nowNanos::get);
+_ -> {}, nowNanos::get);
     IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
 
     pool.recordRequestStart(0);
@@ -172,6 +172,20 @@ class LockstepTargetTest {
 
   @Test
   @Timeout(30)
+  void reportsNodeThatStaysSilent() throws InterruptedException {
+    AtomicLong nowNanos = new AtomicLong();
+    SynchronousQueue<Integer> silentNodes = new SynchronousQueue<>();
+    NodePool pool = new NodePool(List.of(URI.create("http://a.test"), URI.create("http://b.test")), _ -> true, node -> Uninterruptibles.putUninterruptibly(silentNodes, node), nowNanos::get);
+
+    pool.recordRequestStart(1);
+    nowNanos.set(Duration.ofSeconds(1).toNanos());
+
+    assertThat(pool.chooseNode(List.of(1), List.of(0), _ -> false)).isZero();
+    assertThat(silentNodes.take()).isOne();
+  }
+
+  @Test
+  @Timeout(30)
   void avoidsFailedNodeUntilItIsReady() throws InterruptedException {
     AtomicLong nowNanos = new AtomicLong();
     SynchronousQueue<Boolean> readiness = new SynchronousQueue<>();
@@ -179,7 +193,7 @@ class LockstepTargetTest {
         new NodePool(
             List.of(URI.create("http://a.test"), URI.create("http://b.test")),
             _ -> Uninterruptibles.takeUninterruptibly(readiness),
-            nowNanos::get);
+_ -> {}, nowNanos::get);
     IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
 
     pool.suspendNode(0);
