@@ -44,3 +44,38 @@ That predicts that the query nodes hold the whole workload. It says nothing abou
 3. What do a killed tenth of the query nodes, and a lost zone, cost?
 
 The other roles grow about sixfold: 36 store members for the disk space, 16 ingest nodes and four generators. That is 361 machines.
+
+## 300 query nodes
+
+At `ff473502b`: all of `telemetry`, with 450 million rows of history (the default, not the 100 GB of the target), full windows, a retention period of 20 s and 2 GiB of disk cache. One run, with the full load at once.
+Query nodes had one core, store members two, ingest nodes and catalog members four, and sequencers eight, in three zones. A connection took 2.0 / 28 ms. The 319,512 answers that were checked were right; one dataset's audit timed out.
+Each figure is a range of the p99s of 10 s, in ms.
+
+| Period | `query` | Commits | Failures | Target |
+|---|--:|--:|--:|---|
+| The first 10 s; the next 40 | 9,159; 549 to 2,191 | 764 to 1,375 | 1, and single retries after 20 s | 300, no failure: **missed** |
+| **Steady, from 20 to 160 s** | **221 to 371,** median of the intervals 246 | **512 to 858,** median 629 | 0 | 300 and 600: met in 12 and 6 of 14 intervals |
+| 30 query nodes delayed by 200 ms | 614 to 722 | 617 to 1,466 | 0 | 2x: **missed** |
+| Those 30 killed | 1,233 to 16,957 | 538 to 1,243 | 1 | 2x, no failure: **missed** |
+| Then a zone cut off for 60 s, with the sequencer | 2,107 to 31,064 | 28,525 to 34,243 | Hundreds | **Missed** |
+| The 80 s after that | 20,611 to 48,202 | Normal after 50 s | 3,336 in the whole run | |
+
+In the steady period the medians were 11 to 13 ms for queries and 256 to 351 for commits. The p99 of panels was 50 to 329 for each generator and interval, with a median of 97, and that of whole datasets had a median of 527.
+
+| Steady period | Computing | Sending | Withheld | Idle | Busy: median; busiest | MB/s sent |
+|---|--:|--:|--:|--:|--:|--:|
+| Query nodes | 9% | 11% | 2% | 79% | 17%; 76% | 14 |
+| Ingest and maintenance | 17% | 14% | 2% | 67% | 29%; 64% | 1,147 |
+| Sequencers | 6% | 10% | 1% | 83% | 28% for the active one | 154 |
+| Store | 11% | 27% | 6% | 55% | 37%; 55% | 1,041 |
+| Catalog | 4% | 24% | 19% | 52% | 27%; 32% | 3 |
+
+So the shared parts hold, and the tail is still GETs of raw history. A mean commit spent 160 ms on its publication and 73 on its upload; two PUTs in sequence take 60.
+Only 185 nodes served a dataset, 18 datasets had shards, and nodes received 758 MB/s of pushed files.
+
+**Faults are what stands in the way.**
+
+- The sequencer was replaced in 2 s, and commits that reached a live node took 0.6 to 0.9 s on average. Their 5 to 14 s at the median are the generator's, which waited 20 s for each request to a lost node. It now leaves such a node as the shipped clients do.
+- Two datasets did not recover, even 90 s after the load had ended. On one of their nodes, over 100 preloads of a shard were reading old metadata at once: one started every 2 s while the dataset had no successful query, and nothing bounded them.
+
+*Wrong guess: that two owners in two zones make a loss cheap.* The survivor takes the whole load on one core while new owners load their rows, and its own overload then creates work.

@@ -1,7 +1,5 @@
 package dev.lockstep.benchmark.targets;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteSource;
@@ -13,7 +11,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;

@@ -138,7 +138,8 @@ public final class LockstepTarget implements Target {
     this.urls = Stream.concat(queryUrls.stream(), commitUrls.stream()).distinct().toList();
     this.httpEndpoints = urls.stream().map(HttpEndpoint::new).toList();
 
-    this.nodes = new NodePool(urls, this::isReady, this::abortIfUnresponsive, MonotonicClock.SYSTEM);
+    this.nodes =
+        new NodePool(urls, this::isReady, this::abortIfUnresponsive, MonotonicClock.SYSTEM);
     this.queryNodes = nodes.findNodes(queryUrls);
     this.commitNodes = nodes.findNodes(commitUrls);
     this.tenantTokens = new TenantTokens(() -> urls.get(chooseNode(queryNodes, ANY_NODE)), token);
@@ -541,9 +542,14 @@ public final class LockstepTarget implements Target {
     }
   }
 
-  /** Like the shipped clients, gives up on a node that answers no health check while another does. */
+  /**
+   * Like the shipped clients, gives up on a node that answers no health check while another does.
+   */
   private void abortIfUnresponsive(int node) {
-    if (!httpEndpoints.get(node).isResponsive() && ThreadLocalRandom.current().ints(PEER_CHECK_COUNT, 0, urls.size()).anyMatch(other -> other != node && httpEndpoints.get(other).isResponsive())) {
+    if (!httpEndpoints.get(node).isResponsive()
+        && ThreadLocalRandom.current()
+            .ints(PEER_CHECK_COUNT, 0, urls.size())
+            .anyMatch(other -> other != node && httpEndpoints.get(other).isResponsive())) {
       httpEndpoints.get(node).abortRequests();
     }
   }

@@ -1,16 +1,16 @@
 package dev.lockstep.benchmark.targets;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.IntConsumer;
-import java.util.Set;
 import dev.lockstep.common.MonotonicClock;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -38,8 +38,12 @@ final class NodePool {
   private final Map<Integer, Long> lastCheckNanosBySuspendedNode = new ConcurrentHashMap<>();
 
   /** {@code silenceListener} may block, and runs for a node at most once at a time. */
-  NodePool(List<URI> urls, IntPredicate readinessCheck, IntConsumer silenceListener, MonotonicClock clock) {
- this.silenceListener = silenceListener;
+  NodePool(
+      List<URI> urls,
+      IntPredicate readinessCheck,
+      IntConsumer silenceListener,
+      MonotonicClock clock) {
+    this.silenceListener = silenceListener;
     this.readinessCheck = readinessCheck;
     this.clock = clock;
     this.urls = List.copyOf(urls);
@@ -84,11 +88,12 @@ final class NodePool {
     long startNanos = silenceStartNanos.get(node);
     long silentNanos = startNanos == NOT_WAITING ? 0 : clock.getNanos() - startNanos;
     if (silentNanos > REPORT_DELAY.toNanos() && reportedNodes.add(node)) {
-      Thread.startVirtualThread(() -> {
-        silenceListener.accept(node);
-        Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
-        reportedNodes.remove(node);
-      });
+      Thread.startVirtualThread(
+          () -> {
+            silenceListener.accept(node);
+            Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
+            reportedNodes.remove(node);
+          });
     }
     return silentNanos > SILENCE_TIMEOUT.toNanos();
   }

@@ -159,7 +159,8 @@ class LockstepTargetTest {
         new NodePool(
             List.of(URI.create("http://a.test"), URI.create("http://b.test")),
             _ -> true,
-_ -> {}, nowNanos::get);
+            _ -> {},
+            nowNanos::get);
     IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
 
     pool.recordRequestStart(0);
@@ -175,7 +176,12 @@ _ -> {}, nowNanos::get);
   void reportsNodeThatStaysSilent() throws InterruptedException {
     AtomicLong nowNanos = new AtomicLong();
     SynchronousQueue<Integer> silentNodes = new SynchronousQueue<>();
-    NodePool pool = new NodePool(List.of(URI.create("http://a.test"), URI.create("http://b.test")), _ -> true, node -> Uninterruptibles.putUninterruptibly(silentNodes, node), nowNanos::get);
+    NodePool pool =
+        new NodePool(
+            List.of(URI.create("http://a.test"), URI.create("http://b.test")),
+            _ -> true,
+            node -> Uninterruptibles.putUninterruptibly(silentNodes, node),
+            nowNanos::get);
 
     pool.recordRequestStart(1);
     nowNanos.set(Duration.ofSeconds(1).toNanos());
@@ -193,7 +199,8 @@ _ -> {}, nowNanos::get);
         new NodePool(
             List.of(URI.create("http://a.test"), URI.create("http://b.test")),
             _ -> Uninterruptibles.takeUninterruptibly(readiness),
-_ -> {}, nowNanos::get);
+            _ -> {},
+            nowNanos::get);
     IntSupplier chooser = () -> pool.chooseNode(List.of(0), List.of(1), _ -> false);
 
     pool.suspendNode(0);
