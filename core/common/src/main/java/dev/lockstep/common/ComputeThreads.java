@@ -18,17 +18,13 @@ public final class ComputeThreads {
   /** Encoding fewer values takes under 2 ms. */
   private static final int MIN_VALUE_COUNT = 80_000;
 
+  /** With long time slices, these threads waited 100 ms for each commit on a busy machine. */
   private static final Executor POOL =
       new ForkJoinPool(
           CORE_COUNT,
           pool -> {
             ForkJoinWorkerThread thread =
-                new ForkJoinWorkerThread(pool) {
-                  @Override
-                  protected void onStart() {
-                    TimeSlices.requestLongSlice();
-                  }
-                };
+                ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
             thread.setName("compute-" + thread.threadId());
             return thread;
           },
