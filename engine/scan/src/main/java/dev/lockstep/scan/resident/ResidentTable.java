@@ -28,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,11 @@ final class ResidentTable {
 
   private static final Duration LOCK_INTERVAL = Duration.ofMillis(1);
 
+  /**
+   * A sweep pauses at most this often for each page, so that a stream of commits cannot stop it.
+   */
+  private static final int MAX_SWEEP_PAUSE_COUNT = 10;
+
   /** Limits the commits that a caller applies. */
   record GapLimit(int commitCount, long rowCount, Duration lockTimeout) {}
 
@@ -58,6 +64,7 @@ final class ResidentTable {
   private final ResidentViews views;
   private final long baseVersion;
   private final ReentrantLock writerLock = new ReentrantLock();
+  private final AtomicInteger waitingApplierCount = new AtomicInteger();
   private final Deque<Integer> tickVersions = new ArrayDeque<>();
   private volatile long appliedVersion;
   private volatile @Nullable RuntimeException failure;
@@ -256,6 +263,15 @@ final class ResidentTable {
    * wakes by itself, because a queue of virtual threads drains slowly on a busy node.
    */
   private boolean tryLockToApply(long version, Duration timeout) {
+    waitingApplierCount.incrementAndGet();
+    try {
+      return pollWriterLock(version, timeout);
+    } finally {
+      waitingApplierCount.decrementAndGet();
+    }
+  }
+
+  private boolean pollWriterLock(long version, Duration timeout) {
     for (long count = timeout.toNanos() / LOCK_INTERVAL.toNanos(); count > 0; count--) {
       if (version <= appliedVersion) {
         return false;
@@ -371,9 +387,17 @@ final class ResidentTable {
     for (int index = 0; index < rows.getPageCount(); index++) {
       int pageIndex = index;
       if (rows.hasPage(pageIndex)) {
+        yieldToAppliers();
         runLockedWriter(() -> rows.sweepPage(pageIndex));
         context.checkActive();
       }
+    }
+  }
+
+  /** A sweep would otherwise take the lock again before a woken waiter has got a core. */
+  private void yieldToAppliers() {
+    for (int count = 0; count < MAX_SWEEP_PAUSE_COUNT && waitingApplierCount.get() > 0; count++) {
+      Uninterruptibles.sleepUninterruptibly(LOCK_INTERVAL);
     }
   }
 
