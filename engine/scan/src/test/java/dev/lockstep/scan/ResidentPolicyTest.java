@@ -132,6 +132,19 @@ class ResidentPolicyTest extends ResidentTestBase {
     assertThat(commits.tryOpenScan(this, compacted)).isNull();
   }
 
+  @Test
+  void keepsVersionsLongerAfterLateScan() {
+    runDashboard(10, 40, 50);
+    ScanRequest late = createPanel(1, ID);
+    runDashboard(6, 40, 50);
+    assertThat(checkScan(late)).isFalse();
+
+    ScanRequest equallyLate = createPanel(1, ID);
+    runDashboard(6, 40, 50);
+
+    assertThat(checkScan(equallyLate)).isTrue();
+  }
+
   private ResidentPeriods findPeriods(ScanRequest request) {
     return resident.getFragmentScans().findPeriods(this, request, 1).orElseThrow();
   }

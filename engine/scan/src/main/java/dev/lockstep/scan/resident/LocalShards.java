@@ -1,5 +1,7 @@
 package dev.lockstep.scan.resident;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lockstep.format.schema.Identifiers;
 import dev.lockstep.format.schema.TableName;
 import dev.lockstep.format.schema.TableSchema;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalShards {
   private volatile Function<String, @Nullable ShardAssignment> finder = _ -> null;
+  private final Multiset<String> coldDatasets = ConcurrentHashMultiset.create();
 
   /** {@code newFinder} maps a normalized dataset name to null unless it is sharded. */
   public void setFinder(Function<String, @Nullable ShardAssignment> newFinder) {
@@ -56,6 +59,28 @@ public final class LocalShards {
 
   public boolean isSharded(TableName table) {
     return findAssignment(table) != null;
+  }
+
+  /** Returns whether the dataset of {@code table} is sharded, and this node has a part of it. */
+  boolean holdsKeys(TableName table) {
+    ShardAssignment assignment = findAssignment(table);
+    return assignment != null && !assignment.keys().ranges().isEmpty();
+  }
+
+  /** Runs the load of a shard's rows, without which its statements wait. */
+  void runColdLoad(TableName table, Runnable load) {
+    String dataset = Identifiers.normalize(table.dataset());
+    coldDatasets.add(dataset);
+    try {
+      load.run();
+    } finally {
+      coldDatasets.remove(dataset);
+    }
+  }
+
+  /** Returns whether a statement on this node's shard of {@code dataset} would wait for a load. */
+  public boolean isCold(String dataset) {
+    return !coldDatasets.isEmpty() && coldDatasets.contains(Identifiers.normalize(dataset));
   }
 
   private @Nullable ShardAssignment findAssignment(TableName table) {

@@ -41,6 +41,12 @@ final class ResidentTable {
   /** A version stays readable for at least this many calls of {@link #expireVersions}. */
   private static final int RETAINED_TICK_COUNT = 3;
 
+  /**
+   * Or for this many, while statements wait. One whose version is gone reads the files, which makes
+   * the next wait longer. See journal/bugs/late-statements-read-files.md.
+   */
+  private static final int LATE_TICK_COUNT = 30;
+
   /** The files of this many commits are fetched together. */
   private static final int COMMITS_PER_FETCH = 32;
 
@@ -66,6 +72,7 @@ final class ResidentTable {
   private final ReentrantLock writerLock = new ReentrantLock();
   private final AtomicInteger waitingApplierCount = new AtomicInteger();
   private final Deque<Integer> tickVersions = new ArrayDeque<>();
+  private int ticksSinceLateScan = 2 * LATE_TICK_COUNT;
   private volatile long appliedVersion;
   private volatile @Nullable RuntimeException failure;
 
@@ -377,8 +384,25 @@ final class ResidentTable {
     wholeCommits.runTick(getRowVersion(appliedVersion));
     log.runTick(getRowVersion(appliedVersion));
     tickVersions.add(getRowVersion(appliedVersion));
-    if (tickVersions.size() > RETAINED_TICK_COUNT) {
-      rows.raiseOldestVersion(tickVersions.remove());
+    if (tickVersions.size() > LATE_TICK_COUNT + 1) {
+      tickVersions.remove();
+    }
+    ticksSinceLateScan = Math.min(2 * LATE_TICK_COUNT, ticksSinceLateScan + 1);
+    // The old versions of a shard's appended rows cost nothing.
+    boolean keepsLateVersions =
+        ticksSinceLateScan < 2 * LATE_TICK_COUNT
+            || (!rows.getShard().isWhole() && !getLayout().hasPrimaryKey());
+    int index =
+        tickVersions.size() - 1 - (keepsLateVersions ? LATE_TICK_COUNT : RETAINED_TICK_COUNT);
+    if (index >= 0) {
+      rows.raiseOldestVersion(Iterables.get(tickVersions, index));
+    }
+  }
+
+  /** Notes a scan of {@code rowVersion}, which the rows no longer have. */
+  synchronized void recordLateScan(int rowVersion) {
+    if (!tickVersions.isEmpty() && rowVersion >= tickVersions.getFirst()) {
+      ticksSinceLateScan = 0;
     }
   }
 

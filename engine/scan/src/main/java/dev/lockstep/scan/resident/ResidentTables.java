@@ -1,5 +1,6 @@
 package dev.lockstep.scan.resident;
 
+import dev.lockstep.common.LockstepException;
 import dev.lockstep.common.MonotonicClock;
 import dev.lockstep.format.root.Snapshot;
 import dev.lockstep.format.schema.Identifiers;
@@ -254,10 +255,22 @@ public final class ResidentTables {
       if (residency.getDemand().isIdle()) {
         removeResidency(entry.getKey(), residency);
       } else {
-        residency.runTick(context);
+        runTick(context, entry.getKey(), residency);
       }
     }
     requestEviction();
+  }
+
+  /** After a partition, the last known version of a table may have expired. */
+  private void runTick(ScanContext context, long tableId, TableResidency residency) {
+    try {
+      residency.runTick(context);
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(ResidentTables.class).debug("tableId={} missed a tick", tableId, e);
+      if (!(e instanceof LockstepException failure && failure.getCode().isRetryable())) {
+        removeResidency(tableId, residency);
+      }
+    }
   }
 
   private void removeResidency(long tableId, TableResidency residency) {

@@ -1,5 +1,6 @@
 package dev.lockstep.scan.resident;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lockstep.common.LockstepException;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,12 @@ final class ResidentView {
   /** The groups cover at least this many of the latest time buckets. */
   private static final int MIN_BUCKET_COUNT = 100;
 
+  /** The statements of an overloaded shard are up to this many updates late. */
+  private static final int SHARD_VERSION_COUNT = 5;
+
+  /** After this long without an update, the next one does not yield to statements. */
+  private static final Duration MAX_YIELDING_AGE = Duration.ofSeconds(15);
+
   private static final int MAX_SAMPLE_COUNT = 64;
 
   /** Files serve a view well unless it is scanned often. */
@@ -60,9 +68,9 @@ final class ResidentView {
   private static final int MAX_DELETE_TERM_COUNT = 256;
 
   /** Loads take at most about the inverse of this as their share of the time. */
-  private static final int MIN_DELAY_PER_LOAD_TIME = 10;
+  private static final int MIN_DELAY_PER_LOAD_TIME = 3;
 
-  private static final Duration FAILURE_DELAY = Duration.ofSeconds(10);
+  private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_FAILURE_DELAY = Duration.ofMinutes(10);
   private static final Duration APPLY_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_APPLY_POLL_COUNT = 200;
@@ -70,8 +78,8 @@ final class ResidentView {
   /** All groups of {@code shard} from {@code floor} on, at content version {@code version}. */
   record Groups(long version, TableShard shard, long floor, List<GroupChunk> chunks) {}
 
-  /** Statements that began before an update need the groups before it. */
-  private record State(Groups current, @Nullable Groups previous) {}
+  /** Statements that began before an update need the groups before it. The latest are first. */
+  private record State(Groups current, List<Groups> versions) {}
 
   private final ResidentEnvironment environment;
   private final ResidentTable resident;
@@ -85,15 +93,15 @@ final class ResidentView {
   private final LoadGate gate = new LoadGate();
   private final AtomicBoolean isUpdating = new AtomicBoolean();
   private volatile boolean isDropped;
-  private volatile boolean hasTriedLoad;
   private volatile long nextLoadNanos;
+  private volatile long failureDelayNanos;
 
   // Guarded by this.
   private final Deque<Long> sampledMinTimes = new ArrayDeque<>();
   private long lastScanNanos;
 
   // Only the thread that updates uses these.
-  private long failureDelayNanos;
+  private long updateNanos;
   private boolean hasFailed;
 
   private int tickCount;
@@ -122,10 +130,10 @@ final class ResidentView {
   @Nullable Groups findGroups(long version, Filter filter) {
     State state = slot.get();
     Groups groups =
-        state == null ? null : state.current.version <= version ? state.current : state.previous;
-    return groups != null
-            && groups.version <= version
-            && TimeRange.of(filter, timeColumnId).min() >= groups.floor
+        state == null
+            ? null
+            : Iterables.find(state.versions, kept -> kept.version <= version, null);
+    return groups != null && TimeRange.of(filter, timeColumnId).min() >= groups.floor
         ? groups
         : null;
   }
@@ -153,7 +161,7 @@ final class ResidentView {
     return keys.countTerms() <= MAX_DELETE_TERM_COUNT ? keys : Filter.all();
   }
 
-  /** Notes a scan. If it {@code awaitsLoad}, it blocks during the first load. */
+  /** Notes a scan. If it {@code awaitsLoad}, it blocks during a load. */
   void recordScan(ScanContext context, Filter filter, boolean awaitsLoad) {
     int sampleCount = addSample(TimeRange.of(filter, timeColumnId).min());
     boolean isEager = environment.limits().isEager();
@@ -177,7 +185,6 @@ final class ResidentView {
   /** Loads the groups at the applied {@code table}, before any scan can ask for them. */
   void preloadGroups(ScanContext context, Table table) {
     tryUpdateGroups(context, table);
-    hasTriedLoad = true;
   }
 
   /** Keeps the groups although no scan has asked for them yet. */
@@ -205,9 +212,10 @@ final class ResidentView {
       return;
     }
     CommitRange commits = resident.findCommits(state.current.version, appliedVersion);
-    if (++tickCount >= TICKS_PER_UPDATE
+    if (commits == null) {
+      slot.clear(); // The next scan loads the groups, and later ones wait for that.
+    } else if (++tickCount >= TICKS_PER_UPDATE
         || environment.limits().isEager()
-        || commits == null
         || !commits.areResident()
         || !commits.listDeletes(selectRows(state.current.shard, state.current.floor)).isEmpty()) {
       tickCount = 0;
@@ -228,7 +236,8 @@ final class ResidentView {
     if ((slot.peek() == null && !mayLoad()) || !isUpdating.compareAndSet(false, true)) {
       return;
     }
-    if (!hasTriedLoad) {
+    // After several failures, the next load is likely to fail too.
+    if (slot.peek() == null && failureDelayNanos <= 2 * FAILURE_DELAY.toNanos()) {
       gate.close();
     }
     Executor executor = environment.limits().isEager() ? Runnable::run : environment.executor();
@@ -242,13 +251,14 @@ final class ResidentView {
       Table table = awaitAppliedTable();
       if (table != null) {
         // A cold shard would yield its core only to statements that read the same files.
-        boolean isAwaited = gate.isClosed() && environment.assignments().isSharded(table.getName());
+        boolean isAwaited =
+            (gate.isClosed() || environment.clock().hasElapsed(updateNanos, MAX_YIELDING_AGE))
+                && environment.assignments().isSharded(table.getName());
         tryUpdateGroups(
             isAwaited ? new WriterContext(environment) : environment.contexts().get(), table);
       }
     } finally {
       environment.loadPermits().release(permitCount);
-      hasTriedLoad = true;
       gate.open();
       isUpdating.set(false);
     }
@@ -257,6 +267,7 @@ final class ResidentView {
   private void tryUpdateGroups(ScanContext context, Table table) {
     try {
       updateGroups(context, table);
+      failureDelayNanos = 0;
     } catch (RuntimeException e) {
       LOG.debug(
           "rollupId={} of table={} is not resident", rollupId, newestTable.get().getName(), e);
@@ -312,9 +323,13 @@ final class ResidentView {
       slot.clear();
       return;
     }
-    slot.set(
-        new State(new Groups(table.getContentVersion(), shard, floor, chunks), old),
-        SLOT_BYTES + GroupEditor.countBytes(chunks));
+    Groups updated = new Groups(table.getContentVersion(), shard, floor, chunks);
+    List<Groups> versions =
+        Stream.concat(Stream.of(updated), state == null ? Stream.empty() : state.versions.stream())
+            .limit(shard.isWhole() ? 2 : SHARD_VERSION_COUNT)
+            .toList();
+    updateNanos = environment.clock().getNanos();
+    slot.set(new State(updated, versions), SLOT_BYTES + GroupEditor.countBytes(chunks));
     // A large scan must not evict the groups before their first statement.
     var _ = slot.get();
     if (isDropped) {

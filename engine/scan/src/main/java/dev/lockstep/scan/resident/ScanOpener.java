@@ -102,7 +102,8 @@ final class ScanOpener {
     if (range == null) {
       return null;
     }
-    view.recordScan(context, request.filter(), residency.isLoadAwaited(request.table()));
+    view.recordScan(
+        context, request.filter(), !view.isLoaded() && residency.isLoadAwaited(request.table()));
     long version = resident.getContentVersion(range.version());
     RollupSplit split =
         resident
@@ -265,9 +266,11 @@ final class ScanOpener {
       Predicate<RunRange> isSuitable) {
     int requestedVersion = resident.getRowVersion(request.table().getContentVersion());
     RunRange range = RunRange.of(resident.getLayout(), requestedVersion, request.filter());
-    if (!isSuitable.test(range)
-        || !resident.getRows().getShard().coversFilter(request.filter())
-        || !resident.getRows().retainsVersion(requestedVersion)) {
+    if (!isSuitable.test(range) || !resident.getRows().getShard().coversFilter(request.filter())) {
+      return null;
+    }
+    if (!resident.getRows().retainsVersion(requestedVersion)) {
+      resident.recordLateScan(requestedVersion);
       return null;
     }
     OptionalLong version = residency.findReadVersion(context, resident, request);

@@ -16,6 +16,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +35,9 @@ final class ShardPreloader {
   private final Function<String, Stream<TableResidency>> residencyLister;
   private final Function<Table, TableResidency> residencyOpener;
   private final Cache<String, Boolean> checkedDatasets;
+
+  /** A check can wait for the store for minutes, and later ones must not queue behind it. */
+  private final Set<String> runningDatasets = ConcurrentHashMap.newKeySet();
 
   ShardPreloader(
       ResidentEnvironment environment,
@@ -55,8 +60,9 @@ final class ShardPreloader {
       String dataset = name.dataset();
       if (checkedDatasets.getIfPresent(dataset) == null) {
         checkedDatasets.put(dataset, true);
-        if (environment.assignments().isSharded(name)
-            && residencyLister.apply(dataset).noneMatch(ShardPreloader::isQueried)) {
+        if (environment.assignments().holdsKeys(name)
+            && residencyLister.apply(dataset).noneMatch(ShardPreloader::isQueried)
+            && runningDatasets.add(dataset)) {
           List<TableName> changed =
               names.stream().filter(other -> other.dataset().equals(dataset)).toList();
           environment.executor().execute(() -> preloadLargestTable(snapshot, dataset, changed));
@@ -76,12 +82,16 @@ final class ShardPreloader {
               residencyLister
                   .apply(dataset)
                   .map(residency -> residency.getDemand().getNewestTable().getName()))
+          .distinct()
           .flatMap(name -> snapshot.findTable(name).stream())
+          .filter(table -> !table.getSchema().rollups().isEmpty())
           .max(Comparator.comparingLong(ShardPreloader::countRows))
           .filter(TableResidency::isLarge)
           .ifPresent(this::preloadTable);
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(ShardPreloader.class).debug("cannot read dataset={}", dataset, e);
+    } finally {
+      runningDatasets.remove(dataset);
     }
   }
 

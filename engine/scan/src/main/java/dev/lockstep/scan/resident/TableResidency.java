@@ -433,7 +433,15 @@ final class TableResidency {
         boolean isCold =
             current == null
                 && environment.assignments().isSharded(demand.getNewestTable().getName());
-        loadTable(isCold ? new WriterContext(environment) : context, plan);
+        if (isCold && !plan.shard().isWhole() && isLarge(demand.getNewestTable())) {
+          environment
+              .assignments()
+              .runColdLoad(
+                  demand.getNewestTable().getName(),
+                  () -> loadTable(new WriterContext(environment), plan));
+        } else {
+          loadTable(isCold ? new WriterContext(environment) : context, plan);
+        }
       } finally {
         environment.loadPermits().release();
         demand.recordLoad(startNanos);

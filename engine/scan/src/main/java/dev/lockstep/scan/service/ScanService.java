@@ -451,6 +451,11 @@ public final class ScanService implements TableScanner, ShardCache, AutoCloseabl
   }
 
   @Override
+  public boolean isShardCold(String dataset) {
+    return localShards.isCold(dataset);
+  }
+
+  @Override
   public boolean applyShardAssignment(String dataset) {
     return residentTables.applyAssignment(dataset);
   }

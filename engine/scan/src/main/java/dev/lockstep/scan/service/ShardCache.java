@@ -19,4 +19,7 @@ public interface ShardCache {
 
   /** Returns the rows that this node holds of each often scanned table of {@code dataset}. */
   Map<TableName, TableShard> listScannedShards(String dataset);
+
+  /** Returns whether statements on the shard of {@code dataset} would wait for its rows. */
+  boolean isShardCold(String dataset);
 }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ public final class ReplicaWarmer {
   private final Map<String, CompletableFuture<Void>> loadsByDataset = new ConcurrentHashMap<>();
   private final Cancellation shutdown = new Cancellation();
   private volatile @Nullable Deadline startDeadline;
+  private volatile Predicate<String> coldShards = _ -> false;
 
   public ReplicaWarmer(LocalExecutor executor, Membership membership, RpcClient rpcClient) {
     this.executor = executor;
@@ -107,10 +109,18 @@ public final class ReplicaWarmer {
     return executor.getClientPageCount();
   }
 
+  /** {@code isShardCold} accepts the datasets whose statements would wait for a load here. */
+  void setColdShards(Predicate<String> isShardCold) {
+    coldShards = isShardCold;
+  }
+
   /** Returns whether another replica should answer for {@code dataset}. */
   boolean isWarming(String dataset) {
     CompletableFuture<Void> load = loadsByDataset.get(dataset);
-    return (load != null && !load.isDone()) || isStarting() || membership.isOnStandby();
+    return (load != null && !load.isDone())
+        || isStarting()
+        || membership.isOnStandby()
+        || coldShards.test(dataset);
   }
 
   private void startLoads(ClusterView view) {

@@ -45,6 +45,7 @@ public final class ShardWarmer {
         "shard_loads",
         "Splits and moves for which this node has loaded further keys",
         loadCount::sum);
+    warmer.setColdShards(cache::isShardCold);
     membership.addViewListener(this::startLoads);
   }
 
