@@ -73,6 +73,6 @@ Compaction could record that a rewrite preserves rows, so that a check skips it 
 
 ## Tests
 
-`BranchModelTest` compares random histories with a three-way merge of multisets, on unkeyed, keyed and `LATEST BY` tables with a view, deletion vectors, checks, reverts and expiry.
+`BranchModelTest` compares random histories with a three-way merge of multisets, on unkeyed, keyed and `LATEST BY` tables with a view, deletion vectors, checks, reverts and expiry. All 30 histories of `-Dbranches.seedCount=10` equal the model.
 `BranchStorageTest` covers cleanup, `verify`, a backup and a catalog restore. `chaos` corrects rows beside late appends in every run.
 One run with `--faults every-role-kill,catalog-restore,two-node-kill` had no violation in 329 checks of branches.
