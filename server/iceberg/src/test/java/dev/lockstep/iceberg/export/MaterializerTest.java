@@ -49,7 +49,7 @@ final class MaterializerTest {
           "CREATE TABLE d.small (i BIGINT)",
           "CREATE TABLE d.large AS SELECT i, i || repeat('x', 1000) AS payload FROM range(30000) r(i)");
       if (usesSql) {
-        warehouse.commitSql("INSERT INTO d.small VALUES (1)");
+        warehouse.commitSql("INSERT INTO d.small SELECT 1");
       } else {
         // Unlike DuckDB, an append records the decoded size, so its rewrite reserves no heap.
         warehouse.appendRow("d.small", Json.createObject().put("i", 1));
