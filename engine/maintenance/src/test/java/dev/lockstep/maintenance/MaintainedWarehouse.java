@@ -208,7 +208,7 @@ public final class MaintainedWarehouse implements AutoCloseable {
     Table table = getTable(name);
     RowSource source =
         MemoryRows.of(
-            Lists.transform(table.getSchema().columns(), Column::name),
+            Lists.transform(table.getSchema().declaredColumns(), Column::name),
             Lists.transform(rows, List::toArray));
     List<EntryContent> contents =
         Lists.transform(

@@ -96,6 +96,7 @@ class NestedColumnsTest extends WarehouseTestBase {
         "SELECT id, stop.name, stop.waits FROM %s, unnest(stops) AS s(stop) ORDER BY id, stop.name",
         "SELECT arg_min(stops, id)[1], count(gps) FROM %s",
         "SELECT gps.* FROM %s",
+        "SELECT id, stops[1].waits[1] BETWEEN 1 AND 2, id > 0 AND sensors['x'] BETWEEN -1 AND 1 FROM %s",
         "SELECT id, 'a' = ANY (codes), 'b' = ANY (codes), NULL::VARCHAR = ANY (codes) FROM %s",
         "SELECT id, code FROM %s, LATERAL (SELECT upper(unnest(codes)) AS code)",
         "SELECT list_contains(codes, NULL), list_contains(stops[1].waits, NULL), map_contains(sensors, NULL) FROM %s",

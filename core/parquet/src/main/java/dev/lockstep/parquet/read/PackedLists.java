@@ -23,6 +23,10 @@ public final class PackedLists extends AbstractList<Object> {
   private int maxLength;
   private int lastIndex;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetchLists}. */
+  @SuppressWarnings("unused")
+  private int prefetchResult;
+
   /** Returns the index of the list at {@code start} in {@code source}, which it adds if needed. */
   int addList(byte[] source, int start, int length) {
     if (size > 0
@@ -64,6 +68,18 @@ public final class PackedLists extends AbstractList<Object> {
 
   public int getMaxLength() {
     return maxLength;
+  }
+
+  /**
+   * Reads a byte of each list among the first {@code count} {@code indexes}, so that their cache
+   * misses overlap. Those of {@link #get} do not, since it allocates.
+   */
+  public void prefetchLists(long[] indexes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bytes[Math.min(offsets[(int) Math.min(indexes[i], size)], bytes.length - 1)];
+    }
+    prefetchResult = sum;
   }
 
   /** Returns a copy, since a view that an operator keeps would retain all lists. */

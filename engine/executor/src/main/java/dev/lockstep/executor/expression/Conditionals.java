@@ -22,7 +22,10 @@ final class Conditionals {
 
   static Evaluator createEvaluator(Call call, EvaluationContext context) {
     return switch (call.name()) {
-      case "and" -> createConnective(call, 0, context);
+      case "and" ->
+          SharedOperands.isRange(call.arguments())
+              ? SharedOperands.createRangeEvaluator(call, context)
+              : createConnective(SharedOperands.groupRanges(call), 0, context);
       case "or" -> createConnective(call, 1, context);
       case "in" -> InLists.createEvaluator(call, context);
       default -> new Choice(call, context);

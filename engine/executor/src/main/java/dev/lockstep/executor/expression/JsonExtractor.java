@@ -33,6 +33,10 @@ final class JsonExtractor implements Kernel {
     int[] roots = new int[0];
     int rowCount;
 
+    /** Keeps the compiler from removing the reads that prefetch the documents. */
+    @SuppressWarnings("unused")
+    int prefetchResult;
+
     void parseRows(Vector input, int inputRowCount) {
       Object[] texts = input.getObjects();
       if (hasRowsOf(input, inputRowCount)) {
@@ -42,6 +46,14 @@ final class JsonExtractor implements Kernel {
         documents = new String[inputRowCount];
         roots = new int[inputRowCount];
       }
+      // Without the parser between them, the cache misses of the documents overlap.
+      int firstCharacters = 0;
+      for (int i = 0; i < inputRowCount; i++) {
+        if (texts[i] instanceof String document && !document.isEmpty()) {
+          firstCharacters += document.charAt(0);
+        }
+      }
+      prefetchResult = firstCharacters;
       tokens.clear();
       for (rowCount = 0;
           rowCount < inputRowCount && tokens.getTokenCount() < MAX_SHARED_TOKEN_COUNT;

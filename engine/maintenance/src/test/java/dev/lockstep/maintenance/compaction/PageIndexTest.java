@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -167,6 +168,46 @@ class PageIndexTest {
     assertThat(measureColdBytes(sql + " AND vehicle = 250"))
         .isLessThan(2 * measureColdBytes(sql) / 3);
     assertThat(runQuery(sql + " AND vehicle = 250")).containsExactly(List.of(expectedNoise));
+  }
+
+  /**
+   * A page of a list has more levels than rows, and a struct's presence has no pages of its own.
+   */
+  @Test
+  void readsThePagesOfNestedColumns() {
+    ColumnType number = ColumnType.of(TypeKind.BIGINT);
+    ColumnType struct =
+        ColumnType.ofStruct(
+            List.of(
+                new ColumnType.Field(3, "items", ColumnType.ofList(number)),
+                new ColumnType.Field(4, "noise", number)));
+    table =
+        warehouse.createTable(
+            "events",
+            TableSchema.create(
+                List.of(new Column(2, "s", struct, true), new Column(1, "tenant", number, false)),
+                List.of(),
+                List.of(1)));
+    Random random = new Random(1);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < ROW_COUNT; id++) {
+      long tenant = id % TENANT_COUNT;
+      List<Long> items = random.longs(random.nextInt(4)).boxed().toList();
+      long noise = random.nextLong();
+      Object value = id % 7 == 0 ? null : Map.of("items", items, "noise", noise);
+      rows.add(Arrays.asList(value, tenant));
+      if (tenant == LARGE_TENANT) {
+        expectedRows.add(Arrays.asList(value));
+      }
+    }
+    warehouse.writeRows(table, rows);
+    warehouse.compactFully();
+    String sql = "SELECT s FROM fleet.events WHERE tenant = " + LARGE_TENANT;
+
+    assertThat(measureColdBytes(sql))
+        .isLessThan(measureColdBytes("SELECT s FROM fleet.events") / 4);
+    engine.clearCaches();
+    assertThat(runQuery(sql)).containsExactlyInAnyOrderElementsOf(expectedRows);
   }
 
   private void assertRowsOfTenants() {

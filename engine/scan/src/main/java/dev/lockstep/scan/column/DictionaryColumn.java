@@ -150,6 +150,9 @@ public final class DictionaryColumn extends DecodedColumn {
   @Override
   void copyValues(RowSelection rows, Vector target, int offset, long[] buffer) {
     codes.copyRows(rows, buffer, 0);
+    if (dictionary instanceof PackedLists lists) {
+      lists.prefetchLists(buffer, rows.count());
+    }
     boolean isDecimal = dictionary.getFirst() instanceof Number;
     long nullCode = codes.getNullCode();
     Object[] values = target.getObjects();
