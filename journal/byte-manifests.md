@@ -31,7 +31,24 @@ Shares of the sequencer's CPU time, from sampled stacks. The first column is fro
 | Compiler, catalog, wake-ups and the rest | 15 | 23 | 50 |
 | **Total, µs** | **4,400** | **2,200** | **255** |
 
-RESULTS
+## Results
+
+At `b9a2ef23`, plus unrelated changes. Latencies are p50 / p99 in ms, and ranges cover the last intervals of a run.
+
+| Offered commits/s | Acknowledged | Latency | Sequencer's CPU time for each, ms | Target |
+|---|--:|--:|--:|---|
+| 100 to 60 datasets, on 8 cores | all | 53 to 55 / 85 to 108 | 5.4 to 6.3 | 50 / 105 and 2 ms, **missed** |
+| 1,000, on 8 cores | all | 64 to 71 / 130 to 239 | 1.3 to 1.9 | 0.6 ms, **missed** |
+| 1,000 of `lockstep bench commits`, on 24 cores | all | 62 to 65 / 129 to 179 | 2.7 | |
+| 5,000, with the store in memory | 4,824 at first, 3,148 after 30 s more | seconds | 1.4 to 1.8 | a p99 of 250, **missed** |
+| 8,000, likewise | 5,014 at first, then 3,568 to 4,334 | seconds | 1.3 to 2.2 | level goodput, **missed** |
+
+The first two ran beside the third. The third has real ingest, compaction and a retention of 30 s, and all 2,700 of its answers were right.
+Over 90 s its backlog stayed level, and the ledger fell from 16,900 objects to under 10,000 once cleanup began, so checkpoints and cleanup kept up.
+
+Before steps 6 and 7, 3,000 commits/s held at 104 / 220 in the last 10 s of a run, and 138 / 305 at worst. At 1,000/s, a killed sequencer paused commits for 433 ms and a frozen one for 909, without a failed request.
+
+Seeds 0 to 19,999 of the simulation pass. It catches planted bugs in both digests and in the order of intents and packs. The editors and the segments have none; the differential test covers the editors.
 
 ## Design
 
@@ -47,7 +64,12 @@ The stored format did not change, apart from three hints in a manifest. So no re
 
 A busy sequencer keeps up to 2,500 entries of a table in groups, not 66. The hottest tables gain 600 a second, and indexing them would have been the main path.
 
-GAINS
+| Steps | Serial section for each commit, µs | Highest goodput, commits/s |
+|---|--:|--:|
+| 1 to 5, and the hints | 300 | 3,450 |
+| 1 to 7 | about 110 | 5,014, not sustained |
+
+The steps were not measured one by one.
 
 ## What lost, or was not built
 
@@ -66,7 +88,11 @@ GAINS
 
 **Longer groups exposed a quadratic throttle.** Each write to a table with a backlog above 2,048 summarized all of its entries, which took 80% of the CPU time and stopped all commits. It now caches the counts of groups.
 
+**Seed 114 found an older fault.** A successor looked up its inherited intents one by one, which took over 30 s with a small cache. It now reads each level of the outcome runs at once.
+
 ## What stands in the way
 
+- **At 5,000 commits/s the serial section is 43% busy, so the limit is elsewhere, and was not found.** The hottest tables' backlog grew until the throttle's counts took 14% of the CPU time.
+  The suspects are the generator's own compaction, the one store process, and the pipeline's depth. The next run should count failures by cause.
 - **0.6 ms at 1,000 commits/s is far.** System calls and wake-ups alone took 0.6 ms: each pack sends two messages to each follower, and each dataset's files are one more.
-- **Compaction is about half of the editor's time.** It reads each removed entry for its key and object. A summary in each group would spare that.
+- **Compaction is 30% of the editor's time.** It reads each removed entry for its key and object. A summary in each group would spare that.
