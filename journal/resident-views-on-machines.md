@@ -79,3 +79,7 @@ Only 185 nodes served a dataset, 18 datasets had shards, and nodes received 758 
 - Two datasets did not recover, even 90 s after the load had ended. On one of their nodes, over 100 preloads of a shard were reading old metadata at once: one started every 2 s while the dataset had no successful query, and nothing bounded them.
 
 *Wrong guess: that two owners in two zones make a loss cheap.* The survivor takes the whole load on one core while new owners load their rows, and its own overload then creates work.
+
+## Faults again, on 28 query nodes
+
+Preloads are now bounded, and [other causes](resident-views.md) of that overload are removed. Does the busiest dataset recover from the same kill and the same lost zone? It had 28 owners among the 300, so 28 query nodes and the 15 other machines of the first run suffice.
