@@ -16,3 +16,5 @@
 **Cost.** A new list `items` beside a column `items_count` is refused, and needs `ALTER TABLE`.
 
 **Tests.** `UnknownColumnsTest.addsNoJsonColumnThatWouldReplaceFieldColumns`, `RecordMappingTest.addsNoJsonColumnThatWouldTakeTheStructsOfFilesFromFieldColumns`.
+
+**Stored results.** A column that `unknown_columns=add` created in a commit of several files may be rounded. If it created a JSON column `x` beside `x_...` columns, those are NULL since then: fill them from `x`, and drop `x`.

@@ -25,3 +25,7 @@ Exact quantiles everywhere were rejected without a trial: they keep every value,
 ## Tests
 
 `ApproximateQuantilesTest`.
+
+## Stored results
+
+`approx_quantile` of only negative values, or of dates before 1970, was too high at its upper ranks. `reservoir_quantile` of more rows than its sample could be far off. Compute stored results again.

@@ -50,3 +50,7 @@ An `INSERT` of 100 to 1,000 rows of 20 decimals took 10% to 40% longer than in r
 The differential test at first skipped every statement that DuckDB rounds. Its generators now mark the operands, and `ExactStatements` gives the reference explicit casts. If the reference still rounds, the cluster must refuse.
 
 `CommonDecimalTypeTest`. `NumericLimitsTest.keepsTheDecimalsOfAValueBesideAWideDecimalOverHttp` failed without the fix. `ConditionMeaningTest.deletesTheRowsThatAListOfDecimalsSelects` had expected `v IN [0.001, 7]` to delete the row with 0. The other half of K20 is [the key of a numeric](numeric-key-has-64-decimals.md).
+
+## Stored results
+
+Over HTTP, a `DECIMAL` was rounded to the scale of a 38-digit one beside it in `CASE`, `coalesce`, `least`, `greatest`, `VALUES`, `UNPIVOT`, a list, a set operation, or `IN` with a subquery or `[...]`: 0.001 beside a sum of cents became 0.00. Recompute what such statements wrote, and check the rows that they updated or deleted.

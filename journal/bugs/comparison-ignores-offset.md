@@ -14,3 +14,5 @@
 **Tests.** `TextValueTest.refusesToCompareATextWithAnOffsetToATimestamp` and `comparesATextWithAnOffsetWhereItsMeaningIsClear`.
 
 **Cost.** Such statements, and views that contain one, need a cast. A statement that DuckDB runs with such a string is bound at least once more; not measured. Of the strings whose type DuckDB does not infer together, the first 32 are probed.
+
+**Stored results.** An overwrite or delete whose bounds had an offset covered the wrong hours of a `TIMESTAMP` column. Load the range again with a day's margin.

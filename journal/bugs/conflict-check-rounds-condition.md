@@ -19,3 +19,5 @@ Afterwards the tester's comparison of `SELECT` with the conflict check had no mi
 **Cost.** Such a statement runs its type checks twice. Not measured.
 
 **Test.** `TypedConditionConflictTest`.
+
+**Stored results.** Concurrent commits could miss their conflict if a condition compared a JSON value with a number, as in `payload.speed > 80`, or a string with a computed number. Updates were lost, and in a table without a primary key their rows were multiplied. Look for duplicates in the tables that such `UPDATE`s wrote.

@@ -33,3 +33,7 @@ Such a subquery is refused in a statement of over 256 KiB, and when it is writte
 ## Tests
 
 `CorrelatedSubqueryTest.keepsTheNullsOfAVolatileSubqueryToItsRow` and `findsTheVolatileCallOfAView`. Of random nested subqueries that were compared with PostgreSQL 15, 50 of 260 differed before, and none of over 2,500 after.
+
+## Stored results
+
+Writes with a correlated `NOT IN`, `= ALL`, `<> ALL` or `<> ANY` whose subquery had `random()` or, on the PostgreSQL port, a cast of text or float arithmetic. They could miss rows.

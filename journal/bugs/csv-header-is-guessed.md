@@ -19,3 +19,5 @@ A second tester found two regressions in the first fix. With one loaded column, 
 With `ignore`, a line that names only one known column still cannot be told from a row, or a row from such a header ([the refusals](csv-value-is-taken-for-a-header.md)).
 
 **Test.** `CsvAmbiguityTest`.
+
+**Stored results.** CSV that was loaded with `unknown_columns=ignore` and had a comma in a tab or semicolon header, or a title of several fields; concatenated CSV in a text-only table. Look for columns that are all NULL, and for rows that hold column names.

@@ -48,3 +48,7 @@ The Java executor is not affected. The patch was run only on x86-64. For AArch64
 ## Tests
 
 `DictionaryExecutionTest`: 5 of its 12 expressions gave a wrong sum without the fix.
+
+## Stored results
+
+Results and writes that compared or combined a column with `coalesce` or `ifnull` of only constants and parameters, such as `n > coalesce($1, 0)`, in DuckDB. Recompute them.

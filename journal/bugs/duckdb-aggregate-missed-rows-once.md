@@ -56,3 +56,7 @@ On a cluster with the seed's writes, the original statement ran with a new DuckD
 | After | 600 | 0 | 0 | 0 |
 
 The seed and the next 33 pass.
+
+## Stored results
+
+Rarely, rows written from a `GROUP BY` of one column with several aggregates, over a large join or large files, miss some input rows. Compute such stored totals again.

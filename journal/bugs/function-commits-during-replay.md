@@ -15,3 +15,5 @@
 **Cost.** Such a function no longer commits before it throws.
 
 **Test.** `OneShotInputTest.commitsNothingFromAFunctionThatCallsCommit`.
+
+**Stored results.** A Java transaction function that called `commit()` committed again in each repeated call. `lockstep log` shows those commits with keys that start with `replay-`.

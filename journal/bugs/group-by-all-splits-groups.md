@@ -11,3 +11,5 @@
 **Fix.** [DuckDB 2.0.1](../duckdb-upgrades.md).
 
 **Test.** `DuckDbDefectsTest.keepsAComputedKeyOfGroupByAllThatHavingRepeats`.
+
+**Stored results.** `GROUP BY ALL` split its groups if `HAVING` repeated a computed key, and `SELECT DISTINCT` with `unnest` of a struct dropped rows. Check tables that such statements wrote.

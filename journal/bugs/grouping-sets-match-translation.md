@@ -31,3 +31,7 @@ Beside the keys `price` and `price::text`, some right statements are refused too
 ## Tests
 
 `GroupingSetsTest`. `treatsAColumnOfUsingAsItsLeftColumn` and `acceptsADerivedKeyInAnIndependentSubquery` failed without the last fix. 600 generated joins gave PostgreSQL 15's rows or a refusal.
+
+## Stored results
+
+Grouping sets that named a `USING` column both with and without its table had NULL in place of one spelling.

@@ -14,3 +14,5 @@
 **Test.** `WinningRowTest` sends every order and tie of three rows, with and without a stored row and `LATEST BY`, through ten write paths. The three SQL paths failed without the fix.
 
 **Cost.** The deduplication also compares that column; not measured.
+
+**Stored results.** `INSERT OR REPLACE` into a `LATEST BY` table kept a key's last row of the statement instead of its newest. Run such statements again; the newest rows then win.

@@ -28,3 +28,7 @@ None.
 ## Cost
 
 Result metadata reports no precision for a computed numeric. Speed was not measured.
+
+## Stored results
+
+With pgjdbc, a `PreparedStatement` that had run five times could round a computed `numeric` to the scale of an earlier execution. Recompute what an application has stored from such results.

@@ -27,3 +27,7 @@ Nine lines of `JsonComparisonTest`.
 
 A statement that needs these casts, and compares text with a number, is planned up to twice more for each such number. Not measured.
 The check did not trace single columns; see [the later fix](json-text-column-changes-comparison.md).
+
+## Stored results
+
+Rows that were chosen by comparing an integer with an element of a list or struct from `->>`, or by ordering a JSON field of `from_json` or of a map.

@@ -22,3 +22,5 @@ A longer first load is still checked: it can load a record whose tombstone expir
 The check starts when this version first sees the topic compacted. It cannot cover an earlier stop, or settings that were changed and changed back during one.
 
 **Tests.** `KafkaLogIT.failsIfCompactionHasRemovedAnUnreadTombstone`, with a real broker, and `CompactedTopicTest`.
+
+**Stored results.** Rows of a compacted topic whose connector was stopped for longer than `delete.retention.ms`. The new check cannot cover a stop that began before the upgrade.

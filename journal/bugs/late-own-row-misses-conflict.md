@@ -14,3 +14,5 @@
 **Test.** `LatestByTest.rerunsAReadOfItsOwnRowThatAConcurrentCommitMakesLate`.
 
 **Cost.** Such a commit runs again after a concurrent write of its keys; not measured.
+
+**Stored results.** With the base `"latest"`, a commit that upserted into a `LATEST BY` table and then read it could delete a concurrent, newer row. Upsert those rows again.

@@ -15,3 +15,5 @@
 **Cost.** A function that queries in other processes must use `client.query` and `declare_read`.
 
 **Tests.** `test_transaction_runs_again_if_its_lazy_query_is_outdated`, `test_transaction_refuses_reads_in_a_forked_process` and `test_transaction_refuses_reads_of_a_copied_snapshot`.
+
+**Stored results.** A Python transaction function that was a generator, or that queried while its `RecordBatchReader` was read, in another process or through a deep copy, committed without a check of those reads.

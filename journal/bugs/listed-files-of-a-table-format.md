@@ -14,3 +14,5 @@ with Iceberg's schema in its footer, or with field ids below a `data` directory:
 **Cost.** Two LIST requests for each directory above a listed file, up to 64 at a time. A Delta table whose log is outside the import prefix is not recognized.
 
 **Tests.** `ForeignFilesTest.refusesFilesBelowATransactionLog` and `refusesIcebergFilesWithoutTheirMetadata`, and `ClientCommandsTest.refusesAPartitionOfADeltaTable`.
+
+**Stored results.** An import of listed files of an Iceberg, Delta or Hudi table could include deleted rows, or values under a column's former name. Load the table again.

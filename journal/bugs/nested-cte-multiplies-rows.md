@@ -15,3 +15,5 @@
 **Test.** `DuckDbDefectTest` has the four forms. They were seen to be wrong on a cluster or in plain DuckDB, not as that test.
 
 DuckDB 2.0.1 repairs this defect, so `NestedCtes` was [deleted](../cached-analysis.md#workarounds-that-expire).
+
+**Stored results.** Results and writes with a correlated subquery that starts with `WITH`, inside another correlated subquery. Its rows could be multiplied.

@@ -31,3 +31,7 @@ notices if another version of DuckDB lets outer columns capture more. Both seeds
 
 A statement with about 1,000 references to views with `QUALIFY` is refused. A source that names a column of its target is refused, as in DuckDB and PostgreSQL.
 Speed was not measured; the Java executor inlines these CTEs.
+
+## Stored results
+
+Rows that a statement wrote or deleted by reading a view whose `QUALIFY` names an alias, if another table or view of the statement has a column with that name. Find such views with `SELECT * FROM information_schema.views WHERE view_definition ILIKE '%qualify%'`. The same holds for such a subquery in `UPDATE ... FROM` or `DELETE ... USING`, if the target has that column. Compute these tables again, and get deleted rows from a retained version or a backup.

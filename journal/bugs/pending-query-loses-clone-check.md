@@ -14,3 +14,5 @@
 **Test.** `ConflictModeTest` commits 60 pairs plainly, with cold caches, after pending queries, with savepoints and with rolled-back writes. The verdicts must agree, and an accepted commit must have its serial effect. Four clones failed without the fix.
 
 **Cost.** Such a swap conflicts with an `ALTER TABLE` of its source. Nodes of 0.3.0 ignore the stored sources, so the fix holds once all nodes are upgraded.
+
+**Stored results.** A transaction that cloned a table, ran a query and then changed the source could drop concurrent rows. They are in the renamed table, or in the version before that commit.

@@ -16,3 +16,10 @@ Postponing the rewrite was rejected on paper: a large upsert must be resolved be
 **Tests.** `PrefixRewriteTest` has each path. `LatestByModelTest.equalsTheModelWhileColumnsChange` draws drops, renames and widenings between deletes, late upserts, restores and rewrites. Its three seeds all failed without the fix.
 
 **Cost.** Such a file is rewritten once more, so the column's bytes stay until the upserts before the delete are merged. Planning lists the pending deletes of a `LATEST BY` table with a dropped column; not measured. The format is unchanged.
+
+**Stored results.** Compaction could remove live rows of a `LATEST BY` table, or revive deleted ones, if a column was dropped in the same commit as a delete on that column, or before that delete had been compacted. Other tables are not affected. Before upgrading, tag the version of the `DROP COLUMN` if it is still retained.
+
+1. List the candidates: `SELECT table_schema, table_name FROM information_schema.table_options WHERE option_name = 'latest_by'`.
+2. For each that has had a column dropped, find that commit's version N with `lockstep log --table d.t`. That version has the right rows.
+3. After the upgrade, run `CREATE TABLE d.good CLONE d.t AT VERSION N`. Rows of `FROM d.good EXCEPT FROM d.t` that no later commit changed were lost, and such rows of the reverse query were revived. `lockstep diff` does not show them.
+4. Without later writes, `lockstep restore d.t --at-version N` repairs the table. Otherwise run `INSERT OR REPLACE INTO d.t FROM d.good`, and repeat the first delete by its keys, and all later deletes. If N has expired, use a tag or backup from before the drop and repeat the delete, or load the source again.

@@ -18,3 +18,5 @@ Of 208 statements that were compared under both settings, only explicit joins of
 **Cost.** In such a statement, every join without an equality is quadratic: 50 ms instead of 8 ms for 3,000 by 2,500 rows, and [a timeout for large tables](range-join-compares-all-pairs.md).
 
 **Test.** `RangeJoinTest`.
+
+**Stored results.** Rows written from a join without an equality: an outer join or a `MERGE` on two inequalities, a third comparison and another predicate, or a semi or anti join on two inequalities and another predicate.

@@ -26,3 +26,5 @@ The binder evaluates a constant `least`, so the statement's plan lacks it; such 
 A statement whose plan DuckDB cannot serialize, or that has over 1 Mi characters, is not checked by `ListExtremes` and `DefectivePlans`.
 
 **Test.** `DuckDbDefectTest`. The differential test generated `CUBE (y, t.y)`, and shared the defect through its reference. It now writes positions for such keys.
+
+**Stored results.** Rows written over HTTP from `least` or `greatest` of intervals, and rows written from a `GROUP BY` that names one item by position and by alias, or from a correlated `unnest` of an aggregate without input.

@@ -27,3 +27,7 @@ A restore that cannot be traced, of a version before the policy, is refused even
 ## Tests
 
 `TenantTest`: `refusesToRebindAPolicyColumnAfterTheTableHasLostItsName`, `refusesToRebindAPolicyColumnAfterReplacementsBeforeThePolicy` and `readsAndRestoresVersionsBeforeAReplacementThatPrecededThePolicy`.
+
+## Stored results
+
+If a table with a policy was restored to a version from before one of the policy's columns was renamed, the policy may test another column. Find restores with `lockstep log`, and compare a tenant's rows with the expected ones. Rename the columns, with the policy dropped, to correct it.

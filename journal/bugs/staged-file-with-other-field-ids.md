@@ -16,3 +16,5 @@
 **Cost.** One request for each standalone file, which a node caches for 100,000 files; not measured. Exports that exist already stay as they are. A file from before FLOAT or DECIMAL was widened is rewritten, as before.
 
 **Test.** `FileCheckerTest`.
+
+**Stored results.** Iceberg reads of files that a client other than the Java client staged. Existing exports stay as they are; read a new version.

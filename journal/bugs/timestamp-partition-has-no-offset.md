@@ -16,3 +16,5 @@
 **Cost.** Spark's output in UTC needs `partition_time_zone=UTC`.
 
 **Tests.** `InputFilesTest.refusesPartitionValueOfUnknownTimeZone` and `readsPartitionValueOfKnownTimeZone`, `ForeignFilesTest.importsTimestampPartitionOnlyWithItsTimeZone`.
+
+**Stored results.** TIMESTAMPTZ values from partition directories that Spark wrote in another zone than UTC, and DECIMAL values from numpy's text of a double from 10^19.

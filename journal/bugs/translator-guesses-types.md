@@ -53,3 +53,13 @@ None. Keeping DuckDB's `PIVOT` around translated aggregates was rejected: it tak
 - These constructs now follow PostgreSQL: `7 / 2` in `PIVOT` is 3, an implicit `MERGE` clause rounds as an assignment does, and `PIVOT` compares its values in the key's type and not as text.
 - Quotients in such statements are exact, and so slower than doubles. A `PIVOT` tests each row once for each output. Neither was measured.
 - A view keeps the translation of its creation, so one that an earlier release created with these constructs must be created again.
+
+## Stored results
+
+`MERGE` with `UPDATE`, `UPDATE SET *`, `INSERT`, `INSERT *` or `BY NAME` stored averages and quotients times 10^64 in floating-point and text columns, and converted `timestamptz` in UTC. Find the former with `WHERE abs(x) > 1e40`, and run the `MERGE` again.
+
+`try_cast(x AS numeric)` gave nearly 0. Recompute what was stored from it. An `UPDATE` or `DELETE` that filtered on it changed other rows: compare the versions with `diff`, and restore the rows.
+
+`round(x, n)` and `x::numeric` above `PIVOT`, `UNPIVOT`, `UNION BY NAME`, `* REPLACE`, `* RENAME` or `COLUMNS`, or in a lambda, gave 0 or nearly 0. Outside UTC, days and hours in and above these constructs were those of UTC. With any of them, `* EXCLUDE` or `range`, quotients had only double precision. Recompute the tables that were written from such queries.
+
+An average or a quotient never matched in `SEMI JOIN`, `ANTI JOIN` or `MERGE` with `USING (column)`, or in `IN [...]`. `OVERLAPS` and `age` beside a date dropped the time of an untyped value. Check the writes that filtered on them.

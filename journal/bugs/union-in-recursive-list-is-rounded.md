@@ -20,3 +20,5 @@
 **Tests.** `CommonDecimalTypeTest.keepsTheLargestScaleInAPlainUnionBesideARecursion` failed without the fix, and `castsAStringLiteralInAPlainUnionOfARecursiveList` with the attempt. `NarrowingCastTest.keepsTheLastOperandOfAPlainUnion` covers other types and views; `keepsTheDecimalsOfATextColumn` is expected to fail.
 
 **Older views above such a view (asql-6, rank 2).** Found by an independent tester (a model), testing the SQL fixes. A view of the PostgreSQL port that was translated before the fix keeps the narrow type, so its `sum` is still cast to `BIGINT`. It must be created again, which is an upgrade step. Signatures record DuckDB's types before the widening, so they are equal for an old and a new translation, and no check can tell the two apart.
+
+**Stored results.** A `UNION` in a `WITH RECURSIVE` list took the types of its first operand, so timestamps beside a date lost their time. Create such views again, and recompute what was stored from them.
