@@ -80,6 +80,19 @@ A node's 0.29 cores in the second column. The limit for its 85,000 events and 24
 | GETs and the disk cache | 0.01 |
 | The collector, sweeps and timers | 0.02 |
 
+### A restart and a slow node
+
+Four pinned nodes with two shards, on a machine with a load average of 100 to 185; one run each.
+
+| Change | Before | After |
+|---|--:|--:|
+| A starting node replays no sharded dataset, since it has no keys yet: ready after, s | 26 | 4.5 |
+| A new owner loads all views with its rows: the panels' worst p99 of 5 s as it takes over, ms | 7,377 | 781 |
+| The generator leaves an impaired node, as the shipped clients do. With one node stopped for 80 ms of each 100: the panels' p99 of each 5 s | 670, 340, 1,610, 817 | 845, 1,465, 95, 98; before the fault 95 to 140 |
+
+The first pair is unfair: the earlier run also gave the nodes too many query threads, and so a synthetic load. A node is ready before it owns a shard, which took another 20 s and more.
+So a slow node costs nothing once it is marked, which took 5 s, but ten times the p99 until then. Loading the key index's slots in one pass before a commit's upserts was not measured.
+
 ## Tests
 
 `ResidentAggregateTest` compares both mechanisms with an engine that reads only files, under deletes of every kind, updates that move rows between tenants, backfills, compaction and old versions. It asserts how many scans used them, and that 200,000 rows are loaded once.
@@ -89,5 +102,6 @@ It caught each of three planted bugs: a view's scan that ignores deletes (3 case
 ## Left to do
 
 - A delete of one vehicle makes its shard compute all cached minutes again, which sets the p99 of `last_minutes`. Periods could also be divided by key.
+- Every shard still receives all metadata, 0.8 MB/s here, and all columns of its rows, of which it keeps five.
 - Sums beyond 64 bits, views of keyed tables, and views that do not group by the lookup key are not resident.
 - A new owner loads its rows from the store, not from a peer. That peer is then the shard's only owner and has twice its load, and sending 700 MB would take its core as long as the load takes the idle one. This was not measured.

@@ -13,3 +13,4 @@
 | An owner that was still loading took statements from a warm one. | It counts as warming, so the other owner answers |
 
 **Tests.** `ResidentPolicyTest.keepsVersionsLongerAfterLateScan`. The other fixes have no test of their own.
+On four pinned nodes, one that was frozen for 45 s served its shard again 15 s later, and no request failed. The old code was not run that way.
