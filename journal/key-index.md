@@ -41,11 +41,33 @@ Single runs on 3 shared cores with a 6 GB heap. Keys are loaded in random order,
 | `ON CONFLICT` with 100 new UUIDs, on a cold table of 252 MB | The key column | 3 MB read |
 
 At 100 million keys the p99 is far from the target of 50 ms. A scan of the whole table, which the probe starts every 15 s, took 12 s there and 0.3 s at 40 million.
-The likely cause is that the decoded keys no longer fit in the memory cache. That was not profiled.
+
+### Where a tenant's query waited
+
+The first guess, from a CPU profile, was that each query looked up all rows of its row groups. Testing only the selected rows changed nothing: those samples belonged to the scan of the whole table.
+The queries' own timings showed fetches from the store, and thread dumps showed why:
+
+- Each new deletion vector made the replica decode its whole file, which evicted the tenants' cached slices. In a table that exceeds a quarter of the cache, it now fetches only the vector.
+- A new slice needs the columns that its row group has cached too. It fetched them one by one while it held one of three decoder permits. It now fetches them together, before it takes a permit.
+
+One run each, with 100 million keys loaded in key order, a disk cache of 1 GiB, and 35 s for each half:
+
+| One tenant, p50 and p99 in ms | First half | Second half |
+|---|--:|--:|
+| Before | 450; 1,312 | 244; 839 |
+| After | 33; 264 | 38; 232 |
+
+**The target of 50 ms is still missed.** The remaining slow queries fetch the row groups of new files, or share the 3 cores with compaction and the scan of the whole table.
+Loading and compacting 100 million keys in random order takes 222 s and 409 CPU seconds, so the target of 120 s needs more than 3 cores. It was not run on more.
 
 ## What went wrong
 
 UUIDs were hashed by the XOR of their halves. Keys whose halves have a constant XOR all collided, and the in-memory index became quadratic. Both halves are now mixed.
+
+## Planted bugs
+
+An index that names the wrong row group failed both histories of `KeyIndexModelTest`. Recent keys that count in older versions failed 5 of 6 cases of `RecentKeysTest`, and 4 of 27 of `RandomScanTest`.
+Neither was tried on the differential test or the simulation.
 
 ## Not done
 

@@ -45,6 +45,9 @@ Rows whose groups the view's TTL would remove at once, such as those of 1970, ar
 
 `ArchiveModelTest` compares every version of random histories with lists, in both executors: three time types, a daily and a monthly view, late rows, five kinds of deletes, restores, compaction, and writes between an expiry's aggregation and its commit.
 Its first run found [an older bug in restores](bugs/restore-with-view-fails.md).
+Three planted bugs failed 3, 3 and 2 of its 3 histories: an expiry without its read of the rows, one that keeps the groups that it merged, and a delete that skips the archive.
+
+On a cluster with 4 million rows, half of them expired within 9 s of `SET TTL`. A restored backup had the same totals, and the next backup lacked a deleted tenant. `chaos` and the differential test have no archives.
 
 ## What stands in the way
 

@@ -28,7 +28,32 @@ Single runs with 50,000 tiny imported files, two nodes and the latencies of S3. 
 
 The first export rewrites every imported file. The `count(*)` reads the whole file index on a new JVM: at 20,000 files it took 4.6 s, and 0.15 s the next time.
 
+## On all maintenance nodes
+
+The node that takes the request lists the files, and sends batches of them as idempotent tasks (`FileTaskPool`, `ClusterTasks`). An Iceberg export sends its missing runs.
+Other nodes report only which files succeeded. The leading node repeats the others, so every problem has one source, and a lost node costs only time.
+
+**The client holds a verification's cursor.** A cursor in the store would need an owner, an expiry and cleanup. A backup needs none, because it skips the objects that its destination has.
+After a resume, the counts cover only the remaining files.
+
+A profile showed that most CPU time went to the SDK's request pipeline, which only the keys of imported files still used. They now take the direct path. An import of up to 128 KiB is fetched whole with its footer.
+That first made an export read one file at a time: the read-ahead widened its window only after the load of a segment, and such a file has none.
+
+Single runs with two nodes and the store on 3 busy cores. Two nodes on the same cores show the lower CPU time, but no gain from sharing.
+
+| Operation | Files | Before: s; CPU s | After: s; CPU s |
+|---|--:|--:|--:|
+| `verify` | 20,000 | 38; 55 | 19; 20 |
+| `verify` | 50,000 | 48, in the table above | 27; 27 |
+| First backup | 20,000 | 71; 95 | 31; 43 |
+| First Iceberg load | 20,000 | 85; 116 | 37; 53 |
+| Cold `count(*)` after a delete | 20,000 | 41; 59 | 5.7; 8 |
+
+The runs before had a profiler attached. The last row's runs took 21,486 and 263 GETs, which is unexplained, so it shows no gain of these changes.
+`verify` and `backup create` each completed after their node was killed.
+
 ## Not done
 
-- Verification and a backup run on one node, and an interrupted verification starts over.
+- Nothing was measured on separate machines. The leading node still reads the whole file index.
+- The first export rewrites every imported file, one run at a time on each node.
 - The export of a run whose bounds have moved stays until one of its entries is gone.
