@@ -210,6 +210,30 @@ class RevertTest {
   }
 
   @Test
+  void namesNoUnreadableDatasetInADenial() {
+    warehouse.execute("CREATE SCHEMA hidden", "CREATE TABLE hidden.t (id INT)");
+    long version = warehouse.execute("INSERT INTO hidden.t VALUES (1)");
+    warehouse.execute("CREATE BRANCH fix");
+    warehouse
+        .getManager()
+        .commit(createRequest(DatasetRights.ALL, "DELETE FROM hidden.t").withBranch("fix"));
+    DatasetRights limited = new DatasetRights(AccessPolicy.ofDatasets("d"::equals), "d"::equals);
+
+    for (String sql : List.of("REVERT VERSION " + version, "PUBLISH BRANCH fix")) {
+      warehouse
+          .assertRefused(
+              ErrorCode.PERMISSION_DENIED,
+              () -> warehouse.getManager().commit(createRequest(limited, sql)))
+          .doesNotContain("hidden");
+    }
+  }
+
+  private static CommitRequest createRequest(DatasetRights rights, String sql) {
+    return TestWarehouse.createRequest(
+        BaseVersion.LATEST, List.of(), rights, Operation.Sql.of(sql));
+  }
+
+  @Test
   void readsNoUnrelatedFile() {
     for (int day = 10; day < 14; day++) {
       warehouse.execute(

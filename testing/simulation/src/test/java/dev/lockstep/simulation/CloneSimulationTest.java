@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,14 +72,22 @@ class CloneSimulationTest {
 
   @Test
   void catchesCleanupThatIgnoresHolds() {
+    AtomicLong lastSeed = new AtomicLong();
     assertThatThrownBy(
             () ->
                 LongStream.range(0, MAX_PLANTED_BUG_SEED_COUNT)
-                    .forEach(seed -> runSeed(seed, IGNORES_HOLDS)))
+                    .forEach(
+                        seed -> {
+                          lastSeed.set(seed);
+                          runSeed(seed, IGNORES_HOLDS);
+                        }))
         .cause()
         .isInstanceOfSatisfying(
             Promise.Violation.class,
             violation -> assertThat(violation.getPromise()).isEqualTo(Promise.RETENTION));
+
+    // The first SEED_COUNT seeds need not reach that state, so the real cleanup gets this one too.
+    assertThat(runSeed(lastSeed.get(), NodeAdapter.NONE)).isPositive();
   }
 
   /** Returns the number of clones that shared an index. */

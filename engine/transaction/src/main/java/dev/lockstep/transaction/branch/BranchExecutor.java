@@ -19,6 +19,7 @@ import dev.lockstep.query.AccessPolicy;
 import dev.lockstep.staging.StagedFile;
 import dev.lockstep.transaction.history.FinalConflictException;
 import dev.lockstep.transaction.sql.BranchStatement;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.HashMap;
 import java.util.List;
@@ -110,7 +111,10 @@ public final class BranchExecutor {
             branch,
             publish.keepsNewRows() ? BranchChecker.CopyMode.STAGE : BranchChecker.CopyMode.NONE);
     ChangeSet contents = checker.getContents();
-    workspace.getRights().checkStoredChanges(contents.changes(), contents.readSet());
+    DatasetRights rights = workspace.getRights();
+    rights.checkWithoutNames(
+        branch.id().toString(),
+        () -> rights.checkStoredChanges(contents.changes(), contents.readSet()));
     addChange(
         new BranchChange.PublishBranch(
             branch.id(), branch.summary().lastVersion(), listObjectVersions(snapshot, branch)));

@@ -22,6 +22,7 @@ import dev.lockstep.format.table.Table;
 import dev.lockstep.query.InternalSession;
 import dev.lockstep.transaction.sql.SqlText;
 import dev.lockstep.transaction.workspace.BoundTable;
+import dev.lockstep.transaction.workspace.DatasetRights;
 import dev.lockstep.transaction.workspace.TableSession;
 import dev.lockstep.transaction.workspace.Workspace;
 import java.util.List;
@@ -57,8 +58,13 @@ public final class VersionReverter {
     try (SnapshotLease after = resolver.openSnapshot(new VersionSelector.Exact(version))) {
       List<TableName> names = after.getSnapshot().getRootManifest().commit().changedTables();
       for (TableName name : names) {
-        workspace.getRights().checkWritable(name.dataset());
-        workspace.getRights().checkReadable(name.dataset());
+        DatasetRights rights = workspace.getRights();
+        rights.checkWithoutNames(
+            "version " + version,
+            () -> {
+              rights.checkWritable(name.dataset());
+              rights.checkReadable(name.dataset());
+            });
       }
       if (names.isEmpty()) {
         throw createRefusal(version, "it changed no rows of a table");

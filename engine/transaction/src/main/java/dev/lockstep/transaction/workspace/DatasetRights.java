@@ -85,6 +85,19 @@ public record DatasetRights(
     changes.forEach(this::checkChange);
   }
 
+  /** Runs {@code check} of the datasets of {@code subject}, whose names a denial may not reveal. */
+  public void checkWithoutNames(String subject, Runnable check) {
+    try {
+      check.run();
+    } catch (LockstepException e) {
+      if (e.getCode() != ErrorCode.PERMISSION_DENIED || readPolicy.canReadAll()) {
+        throw e;
+      }
+      throw new LockstepException(
+          ErrorCode.PERMISSION_DENIED, "the token lacks a right to a dataset of " + subject);
+    }
+  }
+
   private void checkChange(Change change) {
     List<String> datasets =
         switch (change) {
