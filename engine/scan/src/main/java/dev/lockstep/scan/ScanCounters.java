@@ -36,6 +36,8 @@ public final class ScanCounters {
     REPLACED_FILES,
     /** Row groups of which a lookup fetched only some pages. */
     PAGE_SELECTIONS,
+    /** The rows of the commits that resident tables have applied. */
+    APPLIED_ROWS,
     /** Files whose row groups a stored key index selected. */
     KEY_INDEX_LOOKUPS,
     /** Segments whose replaced rows the shared index of recent keys found. */

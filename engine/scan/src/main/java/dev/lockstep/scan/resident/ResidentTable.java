@@ -14,6 +14,7 @@ import dev.lockstep.format.table.FileEntry;
 import dev.lockstep.format.table.Table;
 import dev.lockstep.format.table.TableChange;
 import dev.lockstep.scan.ScanContext;
+import dev.lockstep.scan.ScanCounters;
 import dev.lockstep.scan.file.ColumnRef;
 import dev.lockstep.scan.file.FileHandle;
 import dev.lockstep.scan.file.FileRange;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,7 @@ final class ResidentTable {
   private final ResidentViews views;
   private final long baseVersion;
   private final ReentrantLock writerLock = new ReentrantLock();
+  private final AtomicLong appliedRowCount = new AtomicLong();
   private final AtomicInteger waitingApplierCount = new AtomicInteger();
   private final Deque<Integer> tickVersions = new ArrayDeque<>();
   private int ticksSinceLateScan = 2 * LATE_TICK_COUNT;
@@ -159,6 +162,11 @@ final class ResidentTable {
   Optional<WholeCommits.Replacement> findReplacement(
       List<FileEntry> files, Filter filter, int readVersion) {
     return wholeCommits.findReplacement(files, filter, baseVersion, readVersion);
+  }
+
+  /** Returns the rows of the commits since the load. */
+  long getAppliedRowCount() {
+    return appliedRowCount.get();
   }
 
   long getAppliedVersion() {
@@ -337,6 +345,11 @@ final class ResidentTable {
       wholeCommits.addCommit(version, entries);
     }
     log.addCommit(version, entries, isWhole);
+    for (FileEntry entry : entries) {
+      long rowCount = entry.content().findFile().map(DataFile::rowCount).orElse(0L);
+      appliedRowCount.addAndGet(rowCount);
+      store.getTotals().add(ScanCounters.Counter.APPLIED_ROWS, rowCount);
+    }
     appliedVersion = change.version();
   }
 

@@ -90,6 +90,7 @@ final class ResidentView {
   private final int timeColumnId;
   private final OptionalLong bucketLength;
   private final CacheSlot<State> slot;
+  private final ViewDemand demand;
   private final LoadGate gate = new LoadGate();
   private final AtomicBoolean isUpdating = new AtomicBoolean();
   private volatile boolean isDropped;
@@ -116,6 +117,10 @@ final class ResidentView {
     this.resident = resident;
     this.newestTable = newestTable;
     this.rollupId = rollupId;
+    this.demand =
+        new ViewDemand(
+            resident::getAppliedRowCount,
+            () -> environment.store().getTotals().get(ScanCounters.Counter.APPLIED_ROWS));
     this.aggregator = aggregator;
     RowLayout layout = resident.getLayout();
     this.keyColumnId = layout.getColumnId(layout.getLookupColumn());
@@ -165,7 +170,10 @@ final class ResidentView {
   void recordScan(ScanContext context, Filter filter, boolean awaitsLoad) {
     int sampleCount = addSample(TimeRange.of(filter, timeColumnId).min());
     boolean isEager = environment.limits().isEager();
-    if (slot.peek() == null && (awaitsLoad || isEager || sampleCount >= MIN_SCAN_COUNT)) {
+    if (slot.peek() == null
+        && (awaitsLoad
+            || isEager
+            || (sampleCount >= MIN_SCAN_COUNT && isWorthUpdating(/* isLoaded= */ false)))) {
       requestUpdate();
       if (awaitsLoad) {
         var _ = gate.waitUntilOpen(context);
@@ -178,8 +186,16 @@ final class ResidentView {
       sampledMinTimes.remove();
     }
     sampledMinTimes.add(minTime);
+    demand.recordScan();
     lastScanNanos = environment.clock().getNanos();
     return sampledMinTimes.size();
+  }
+
+  /** A shard has too many files to read for each scan, whatever its updates cost. */
+  private boolean isWorthUpdating(boolean isLoaded) {
+    return demand.isWorthUpdating(isLoaded)
+        || environment.limits().isEager()
+        || environment.assignments().isSharded(newestTable.get().getName());
   }
 
   /** Loads the groups at the applied {@code table}, before any scan can ask for them. */
@@ -206,6 +222,10 @@ final class ResidentView {
 
   /** One thread at a time calls it, about once a second. */
   void runTick() {
+    demand.runTick();
+    if (!isWorthUpdating(/* isLoaded= */ true)) {
+      slot.clear();
+    }
     State state = slot.peek();
     long appliedVersion = resident.getAppliedVersion();
     if (state == null || state.current.version >= appliedVersion) {
