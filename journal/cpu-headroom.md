@@ -39,3 +39,77 @@ While a new virtual thread waited, commits held 22% of the carriers, whole datas
 |---|---|
 | The store syncs a large upload every 4 MiB, two at a time; three threads for each kind of merge | Saturated, like its control |
 | 32 carriers, and promotion after four collections | Worse: 130 failures. Statements then waited for slots and for resident tables |
+| G1 instead of ZGC, with the changes below | Worse: 3.1 cores for the collector instead of 2.1, and intervals with a `query` p99 of 489 to 2,664 against 82 to 753 |
+| Profiles of the generator and the store | Flat. A tenth of the generator was text and integers in Arrow, and a sixth of the store MD5 and SHA-256; nothing was changed |
+
+## Changes
+
+The hosts varied more than most changes gain, so each row has the narrower measure that was available. None has alternating runs of its own.
+
+| Change | Evidence before | After |
+|---|---|---|
+| A merge evicts the columns that it decoded for partial aggregates | 45% of the memory cache at 0.07x | 7 to 10% at 1x |
+| Files of late rows are decoded before their commit. They are too sparse for partial aggregates, and below the resident floor | 1.6% of panels fetched one at 1x | Under 0.1% in the quiet run |
+| Replaced partial aggregates leave the cache | They stayed until evicted | Not measured |
+| `ArrayPool` for pages, dictionaries and the buffers of merges | Seal, major and tier steps allocated 39% of 8.8 GB/s | 14% at 0.07x. The total at 1x fell only to 8.4 GB/s, beside other changes |
+| `MergePacer`: two large merges at a time on 32 cores, and one more for each 2 s of waiting | Seal steps wrote up to 210 MB/s in 4 s, at a mean of 80 | Up to 144 to 224. **The bursts remain**, because the limit rises within one |
+| `ComputeThreads` sort and encode large commits | Commits held 22% of the carriers during a wait | 15 to 19% at saturation. The stage `execute` takes 45 ms instead of 31, and 170 to 220 at saturation |
+| No yield before a version check with more than eight carriers | 23 to 33% of the slow panels' time | None; 8 to 15% now wait for a carrier after the check |
+| A sweep of resident rows pauses for waiting commits | 24 to 27% of that time was the table's lock | 20 to 28%, so **no gain was shown**: its holder mostly applies a commit |
+| `ViewDemand`, below | | |
+
+*Wrong guess:* that long time slices for the compute threads delayed commits, whose `execute` took 130 ms in one run. With default slices it took as long at saturation. A commit pays for each return to a carrier.
+
+### Resident views at a high data rate
+
+[Resident views](resident-views.md) were built for shards, and also took effect here. Each node aggregated every row into three views, or 19,000 to 130,000 rows for each scan.
+Their updates and loads took a tenth of the nodes' CPU time, and each of the four loads of a resident table a second dropped its views.
+
+One machine, in this order, near `f5a8d816` with the sampler and a temporary switch. No answer was wrong.
+
+| Unsharded views | Host's delay, core-s | Node cores | Allocation, GB/s | Panels | `query` | Whole datasets | Commits | Failures |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| From files | 135 | 19.2 | 8.4 | 853 | 878 | 1,717 | 11,403 | 2, and 576 in the warm-up |
+| Resident | 11 | 22.2 | 11.5 | 561 | 615 | 1,427 | 2,869 | 0 |
+| From files | 3 | 15.5 | | **69** | **92** | **397** | 1,580 | 0 |
+
+On another machine, resident views had 19.9 cores and a `query` p99 of 520, with a delay of 31 s.
+A node that applies over 500,000 rows a second now keeps an unsharded view only if it has a scan for each 4,000 rows. That threshold is an estimate. **The rule itself was not run at 1x**; the switch was.
+
+## Where the time goes
+
+Cores of 32 in the best run of each state. The limit for the rows alone is [1.7 cores](row-cost.md#the-limit).
+
+| Work | `802017d4` | Now |
+|---|--:|--:|
+| Nodes: virtual threads; compute threads | 9.7; none | 7.7; 0.9 |
+| Nodes: seal steps; minor rounds; major steps; tiers | 1.7; 1.3; 0.5; 0.6 | 1.6; 1.2; 0.5; 0.6 |
+| Nodes: garbage collection | 1.5 | 1.0 |
+| Nodes: all | 17.4 | 15.5 |
+| Store; catalog; generator | 2.3; 0.6; 3.2 | 2.4; 0.9; 3.1 |
+| Idle; waiting for the disk | 4.7; 3.3 | 8.4; 1.2 |
+| Start of a virtual thread, p99 in ms | 119 | 12 |
+
+A commit's mean stages, in ms: 11 to receive and fingerprint, 2 to open, 45 to encode, 64 to upload, and 117 to publish.
+Of the slow panels' time, about two fifths wait for the store, and a fifth for a resident table's lock. 0.3% of panels need a GET, mostly for partial aggregates and merged history.
+
+## Other figures
+
+`fleet --rows-per-commit 30000`, in one run of 92 s after 30 s of warm-up, had queries of 1 / 8 and commits of 190 / 416 on 10.7 node cores.
+Its worst interval, with 28 and 532, began 110 s after the load, when tier merges wrote 254 MB/s beside 174 of seal steps. That burst is the probable cause of the slowdown that earlier runs had there.
+
+Three Arrow commits of 40,000 rows a second, [as before](row-cost.md#results), alternated with ClickHouse 26.7.2 on four cores, at load averages of 60 to 180:
+
+| CPU time per row, µs | `fffeda27` | ClickHouse |
+|---|--:|--:|
+| The node | 3.50, 3.43, 3.63 | 6.80, 7.48, 7.99 |
+| The same without the JIT | 2.53, 2.45, 2.66 | |
+| Its store and catalog | 1.31, 1.26, 1.35 | |
+
+## What stands in the way
+
+1. **The margin is a quarter of the machine, and a host that withholds a core or two uses it up.** A cold start is then not worked off, and requests can fail.
+2. The commit p99 follows the bursts of seal steps and tiers, which write to the disk of the store and the catalog. Steady intervals have 297 to 353.
+3. Both nodes follow every dataset, and load about four resident tables a second during the first 90 s.
+4. A first JWT costs 0.8 ms to verify, or 1.6% of the nodes' CPU time.
+5. Not examined again: the conflict check of an erasure at saturation, 30 minutes at 0.05x, one table at 100 MB/s, and recovery after an overload.
