@@ -83,3 +83,26 @@ Only 185 nodes served a dataset, 18 datasets had shards, and nodes received 758 
 ## Faults again, on 28 query nodes
 
 Preloads are now bounded, and [other causes](resident-views.md) of that overload are removed. Does the busiest dataset recover from the same kill and the same lost zone? It had 28 owners among the 300, so 28 query nodes and the 15 other machines of the first run suffice.
+
+**It does not.** One run at `dbcdee18b`, with all 45,594 answers and the audit right:
+
+| Period | `query`, p50 / p99 | Commit p99 | Failures |
+|---|--:|--:|--:|
+| The first 10 s; the next 10 | 82 / 3,529; 19 / 503 | 2,157; 1,440 | 0 |
+| The next 80 s | 13 to 17 / 315 to 431 | 432 to 1,081 | 0 |
+| Three nodes killed, for 60 s | 12 to 18 / 4,121 to 30,949 | 520 to 1,708 | About 40 |
+| Also a zone cut off for 60 s, with the sequencer | 16 to 95 / 31,000 | 4,932, then 1,203 to 2,347 | About 270 |
+| The 110 s after that | 26 to 107 / 31,000 to 37,000 | 409 to 2,931 | About 900 |
+
+Commits survived the lost zone: none failed, and the slowest took 6.1 s, against a target of 5.
+
+The queries' failures began on one node. Judging by the final placement and the counters, the kill took both owners of one shard, and the planner gave its keys to a node that already had one, since no node was spare. The two shards that kept one owner took twice their statements without trouble.
+That node read files for six of seven scans, at 0.1 to 1 s of CPU time each, so its load of the new rows took about 90 s and reached 842 MB. Afterwards 40% of its scans still missed the resident rows, and it stayed saturated until the load ended. Every aggregate of the whole dataset needs it, so those failed too.
+
+Untried remedies, in the order of their expected gain:
+
+1. Divide a shard without owners among many nodes, instead of giving it whole to one.
+2. While a shard loads, let its statements wait or refuse them, so that none reads files on that core.
+3. Keep a second owner for each shard after a loss, and a third where nodes are idle, as 115 of the 300 were.
+
+The 300-node run also logged 43 disk cache files with a wrong checksum, in bursts on 13 nodes. They were fetched again. No code was found that changes cached bytes, and the machines' disks were not examined.
