@@ -97,7 +97,7 @@ Preloads are now bounded, and [other causes](resident-views.md) of that overload
 Commits survived the lost zone: none failed, and the slowest took 6.1 s, against a target of 5.
 
 The queries' failures began on one node. Judging by the final placement and the counters, the kill took both owners of one shard, and the planner gave its keys to a node that already had one, since no node was spare. The two shards that kept one owner took twice their statements without trouble.
-That node read files for six of seven scans, at 0.1 to 1 s of CPU time each, so its load of the new rows took about 90 s and reached 842 MB. Afterwards 40% of its scans still missed the resident rows, and it stayed saturated until the load ended. Every aggregate of the whole dataset needs it, so those failed too.
+That node read files for three of four scans and queued its statements for seconds, so its load of the new rows took about 90 s and reached 842 MB. Afterwards 40% of its scans still missed the resident rows, and it stayed saturated until the load ended. Every aggregate of the whole dataset needs it, so those failed too.
 
 Untried remedies, in the order of their expected gain:
 
