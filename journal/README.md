@@ -206,6 +206,7 @@ the [manual](../README.md#documentation) describes the present. [`bugs/`](bugs/)
 - [fault-checks](fault-checks.md): What the fault tests cover
 - [large-commit-history](large-commit-history.md): Checking large commits against a model, and the verdicts
 - [mechanism-histories](mechanism-histories.md): Histories that must exercise each mechanism, and the verdicts for 0.6.0
+- [independent-tests-0.7](independent-tests-0.7.md): The verdicts for 0.7.0
 - [postgresql-differential-test](postgresql-differential-test.md): Comparing the port with PostgreSQL
 
 ## Measurements
