@@ -74,7 +74,22 @@ One machine, in this order, near `f5a8d816` with the sampler and a temporary swi
 | From files | 3 | 15.5 | | **69** | **92** | **397** | 1,580 | 0 |
 
 On another machine, resident views had 19.9 cores and a `query` p99 of 520, with a delay of 31 s.
-A node that applies over 500,000 rows a second now keeps an unsharded view only if it has a scan for each 4,000 rows. That threshold is an estimate. **The rule itself was not run at 1x**; the switch was.
+A node that applies over 500,000 rows a second now keeps an unsharded view only if it has a scan for each 4,000 rows. That threshold is an estimate. The runs below have the rule.
+
+## Result
+
+All changes together, at `89842002`, alternated with `802017d4` on one machine. No request failed and no answer was wrong. The p99s are in ms.
+
+| Run | Commit | `query` | Panels | Whole datasets | Commits | Client retries | Node cores | Cores withheld |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `802017d4` | 660 | 638 | 3,156 | 3,205 | 156 | 18.9 | 0.47 |
+| 2 | `89842002` | 85 | 57 | 375 | 760 | 0 | 16.3 | 0.02 |
+| 3 | `802017d4` | 635 | 623 | 2,513 | 2,703 | 53 | 17.9 | 0.05 |
+| 4 | `89842002` | 72 | 51 | 464 | 1,241 | 21 | 15.6 | 0.01 |
+| 5 | `802017d4` | 324 | 317 | 1,562 | 1,794 | 42 | 17.5 | 0.01 |
+| 6 | `89842002` | 118 | 103 | 417 | 2,525 | 98 | 16.2 | 0.04 |
+
+The worst new `query` p99 is 2.7 times below the best old one. The ranges of the commit p99 overlap, so no gain is shown there.
 
 ## Where the time goes
 

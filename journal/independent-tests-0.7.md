@@ -37,7 +37,9 @@ A tester (a model) that wrote none of the mechanisms ran these on four cores of 
 All are fixed: [NULLs and a moved policy after an Iceberg import](bugs/iceberg-import-keeps-incomplete-entries.md), [an extra row after a revert](bugs/revert-merges-signed-zeros-in-lists.md), a `CREATE OR REPLACE TABLE ... AS` that conflicted with itself beside an archive, and a refused `s.*`.
 
 The commits without an outcome in [0.6.0](mechanism-histories.md) came from repeated failovers, which had two causes: [a backlog of recoveries](bugs/recoveries-end-each-term.md), and [a convoy in the catalog's client](bugs/catalog-client-waits-for-carriers.md).
-With both fixes, terms of seed 2102 ended only at faults, but its commits still starved. The workload exceeds four shared cores even at a quarter of its rate; a run on idle cores is the next step.
+With both fixes, terms of seed 2102 ended only at faults, but its commits still starved. The workload exceeds four shared cores even at a quarter of its rate.
+The authors then ran `121296321` on 16 idle cores at the default rates, which are four to seven times as high: seed 2103 for 3 minutes with the faults above, and seed 2102 for 5 minutes with eight kinds of fault, among them `zone-loss` and `catalog-member-change`.
+Neither had a violation, in 10,068 checks of complete histories. That points to the saturation, but the other rates make these other histories, and the failure on four cores stays open. While the sequencer was paused or cut off, the commit p99 was 13 to 14 s, and that of pages 6 to 15 s.
 The delete that was refused for a minute was not reproduced, and its cause is not established. Its fault sends more than the 16 MiB of conditions that may be pending, so it probably waited for compaction; the failure now names the responses.
 
 ## Changed tests
