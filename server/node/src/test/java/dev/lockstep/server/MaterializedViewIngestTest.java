@@ -43,10 +43,12 @@ class MaterializedViewIngestTest {
                 .isEqualTo("[[%d]]", rowCount.incrementAndGet());
             return isAggregated;
           });
+      // A minor compaction of the inserts, which may have run by now, writes a column batch.
       assertThat(
               RootEntry.readLatest(cluster.getNode(0).getServices().backends().catalog())
                   .pointer()
-                  .requiredFeatures())
+                  .requiredFeatures()
+                  .minus(FeatureSet.of(Feature.COLUMN_BATCHES)))
           .isEqualTo(
               FeatureSet.of(
                   Feature.MATERIALIZED_VIEWS, Feature.ENTRY_GROUPS, Feature.VIEW_SIGNATURES));
